@@ -18,9 +18,9 @@ const (
 	largeBytes = 64 << 10
 )
 
-// roomForWrites returns what clients may add. It keeps back twice the pending writes, which is what a comparison needs to fetch their records.
+// roomForWrites returns what clients may add. It keeps back the room to fetch the records of the pending writes.
 func (e *Edge) roomForWrites() int64 {
-	return max(0, e.db.Volume.Room()-2*min(e.pendingBytes.Load(), e.db.CountedBytes()))
+	return max(0, e.db.Volume.Room()-copiesOnDisk*min(e.pendingBytes.Load(), e.db.CountedBytes()))
 }
 
 // full reports whether writes are refused.

@@ -101,14 +101,15 @@ func (e *Edge) releaseSpares() error {
 	return err
 }
 
-// weighed is the size of each stream's spares up to some operation. It lasts until an install, and needs sparing.
+// weighed is the size of each stream's made operations up to some operation. It lasts until an install, and needs sparing.
 type weighed struct {
 	installs int
 	through  causal.Clock
 	bytes    int64
 }
 
-// excessOfSpares returns by how much they are over their limit. It reads each once, and only if the whole outbox is over that.
+// excessOfSpares returns by how much the made operations, which are spares or soon will be, are over the limit.
+// It reads each once, and only if the whole outbox is over that.
 func (e *Edge) excessOfSpares(st *state) int64 {
 	w, unweighed := &e.weighed, streams{}
 	if e.db.CountedBytes() <= e.opts.LogLimit {
@@ -116,16 +117,16 @@ func (e *Edge) excessOfSpares(st *state) int64 {
 	} else if w.through == nil || w.installs != st.installs {
 		*w = weighed{installs: st.installs, through: causal.Clock{}}
 	}
-	spares := st.sparesWith(nil)
-	for id, last := range spares {
-		unweighed[id] = stream{released: max(st.outbox[id].released, w.through[id]), last: last}
+	made := causal.Clock{}
+	for id, s := range st.outbox {
+		unweighed[id], made[id] = stream{released: max(s.released, w.through[id]), last: s.made}, s.made
 	}
 	for op, err := range operations(e.db.Tree, unweighed) {
 		if err == nil {
 			w.bytes += op.bytes()
 		}
 	}
-	w.through = spares
+	w.through = made
 	return w.bytes - e.opts.LogLimit
 }
 

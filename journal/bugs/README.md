@@ -344,6 +344,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Halt2: After a comparison, an edge's write left another edge's that a lost edit had replaced](bug-halt2-an-edges-write-after-a-comparison.md) | 2027-01-09 | Fixed |
 | [Halt3: An edge that its own writes had filled stayed full](bug-halt3-an-edges-own-writes-keep-it-full.md) | 2027-01-09 | Fixed |
 | [Halt4: A tablet that saves to many keys have filled may pull nothing more](bug-halt4-a-full-tablet-pulls-nothing.md) | 2027-01-09 | Open |
+| [Halt5: An edge's write leaves a value that only the context of a member's lost edit had seen](bug-halt5-a-members-edit-with-an-old-context.md) | 2027-01-09 | Open |
 | [Holes1: A hole could never be mended once its unreadable table was lost](bug-holes1-awaited-block.md) | 2027-01-05 | Fixed |
 | [Holes10: A disk that takes no writes made no link once its trails were damaged](bug-holes10-trails-that-are-never-mended.md) | 2027-01-05 | Fixed |
 | [Holes11: A full or read-only disk with damaged trails hid a fork](bug-holes11-head-taken-on-trust.md) | 2027-01-05 | Fixed |
@@ -534,6 +535,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [O9: Import added a count to a counter that is in conflict](bug-o9-import-adds-to-a-conflict.md) | 2027-01-05 | Fixed |
 | [Oath1: A full tablet called its saves pending, though every member had them](bug-oath1-a-full-tablets-flush-never-returns.md) | 2027-01-09 | Fixed |
 | [Oath2: A limited read's context covers what the siblings that it left out had replaced](bug-oath2-a-limited-read-covers-what-others-replaced.md) | 2027-01-09 | Open |
+| [Oath3: An edge's write leaves a value that a member's lost delete had removed](bug-oath3-a-delete-hides-the-ancestors.md) | 2027-01-09 | Open |
 | [Ops1: A converted backup's increments were counted twice](bug-ops1-converted-backup-counted-twice.md) | 2027-01-09 | Fixed |
 | [Ops10: A migration asked for room by the square of the counters](bug-ops10-check-asks-too-much-room.md) | 2027-01-09 | Fixed |
 | [Ops11: An edge's write kept a crew's removal out of a salvage](bug-ops11-edge-write-hides-a-crews-removal.md) | 2027-01-09 | Fixed |

@@ -10,8 +10,8 @@
 
 **What failed.** Releasing the writes first caused [Store4](bug-store4-full-edge-refuses-every-key.md) and [Store5](bug-store5-full-edge-hides-its-writes.md), which were worse.
 
-**To avoid it.** Give the edge room for four times what it writes during a cut, and twice what others write. Once it has that, it recovers by itself.
+**To avoid it.** Give the edge room for five times what it writes during a cut, and twice what others write. Once it has that, it recovers by itself.
 
-**Test.** `TestAFullEdgeEmptiesItsOutboxThoughOthersHaveWrittenAsMuchMeanwhile` is expected to fail.
+**Test.** `TestAFullEdgeEmptiesItsOutboxThoughOthersHaveWrittenMuchMeanwhile` is expected to fail.
 
 **Not yet tried.** An install could take over the staged tables, and so need the room only once.

@@ -6,8 +6,10 @@
 
 **Cause.** Writes could take the room that the edge needed to fetch their records. And it took an outbox under a sixteenth of `--log-limit` to be in nobody's way, however small the disk, so it went on replaying replaced values.
 
-**Fix.** It refuses writes once the free room is under twice the pending ones. Only the free room now says whether the outbox is in the way.
+**Fix.** It refuses writes once the free room is under three times the pending ones. Only the free room now says whether the outbox is in the way.
+
+**What failed.** Twice is what a comparison needs, but a replay stores more copies, and one seed in 60 then often stayed full. Making that edge compare at once left too little for the install.
 
 **Test.** `TestAnEdgeThatItsOwnGarbageHasFilledWritesAgain`, `TestAFullEdgeEmptiesItsOutboxThoughItsRecordsExceedTheReserve`.
 
-**Cost.** A cut-off edge takes writes of about a quarter of its free disk, where it took up to a half. It drops its spares sooner likewise.
+**Cost.** A cut-off edge takes writes of about a fifth of its free disk, where it took up to a half. It drops its spares sooner likewise.

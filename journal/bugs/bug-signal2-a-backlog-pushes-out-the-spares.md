@@ -6,8 +6,8 @@
 
 **Cause.** The limit on spares was measured against the whole outbox.
 
-**Fix.** Once the outbox is over the limit, the edge weighs its spares alone.
+**Fix.** Once the outbox is over the limit, the edge weighs only the writes that have been made.
 
 **Test.** `TestAnUnsentBacklogTakesNoRoomFromAnEdgesSpares`.
 
-**Cost.** It then reads each spare once, and again after an install.
+**Cost.** It then reads each of those once, and again after an install.

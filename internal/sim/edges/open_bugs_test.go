@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge"
@@ -70,6 +71,44 @@ func TestAnEdgeHidesASurvivorFromTheMiddleOfALongChain(t *testing.T) {
 			y.loseHome()
 			y.relink(y.quarry)
 			y.atQuarry().want(wagon, "scrapped")
+		})
+	})
+}
+
+// outliveLostEdit has the quarry follow a cut-off parent that comes to hold "late" in place of "old", and replace that.
+func outliveLostEdit(t *testing.T, replace func(a crew, old client.Context)) {
+	story(t, func(y yard) {
+		old := y.at(y.b).put(wagon, "old", "")
+		y.settle()
+		y.Partition(y.a)
+		replace(y.at(y.a), old)
+		y.Rounds(3)
+		y.atQuarry().want(wagon, "late")
+		y.atQuarry().replace(wagon, "new")
+		y.loseHome()
+		y.relink(y.quarry)
+		y.settle()
+		y.at(y.b).want(wagon, "new")
+	})
+}
+
+func TestAnEdgesWriteReplacesWhatAMemberHadDeletedBeforeItsLostEdit(t *testing.T) {
+	bugtest.ExpectFailure(t, "Oath3", `wagon/7 has \["new" "old"\]`, func(t *testing.T) {
+		outliveLostEdit(t, func(a crew, old client.Context) {
+			deleted, err := a.Delete(a.ctx, wagon, old)
+			a.must(err)
+			a.put(wagon, "late", deleted.Context)
+		})
+	})
+}
+
+func TestAnEdgesWriteReplacesWhatTheContextOfAMembersLostEditHadSeen(t *testing.T) {
+	bugtest.ExpectFailure(t, "Halt5", `wagon/7 has \["new" "old"\]`, func(t *testing.T) {
+		outliveLostEdit(t, func(a crew, old client.Context) {
+			first := a.put(wagon, "first", old)
+			a.put(wagon, "late", old)
+			_, err := a.Delete(a.ctx, wagon, first)
+			a.must(err)
 		})
 	})
 }

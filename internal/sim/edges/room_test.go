@@ -213,12 +213,12 @@ func TestAnEdgeThatItsOwnGarbageHasFilledWritesAgain(t *testing.T) {
 	}
 }
 
-func TestAFullEdgeEmptiesItsOutboxThoughOthersHaveWrittenAsMuchMeanwhile(t *testing.T) {
+func TestAFullEdgeEmptiesItsOutboxThoughOthersHaveWrittenMuchMeanwhile(t *testing.T) {
 	bugtest.ExpectFailure(t, "Edge4b", `waited in vain for quarry to settle`, func(t *testing.T) {
 		story(t, func(y yard) {
 			q := y.atQuarry()
 			y.fillOutbox(q, 1000)
-			for i := range 60 {
+			for i := range 120 {
 				y.at(y.c).putPhoto(numbered(1000 + i))
 			}
 			y.quarry.Reach(y.b)
