@@ -81,6 +81,17 @@ func PathsTaken(v causal.Version, bans causal.Bans, cut causal.Cut) (paths []str
 	return paths, nil
 }
 
+// Extremes returns the paths at which a patch has a $max or a $min.
+func Extremes(patch []byte) (paths []string) {
+	fields, _, _ := parsePatch(patch) // one that cannot be parsed has none
+	for _, f := range fields {
+		if f.isExtreme() {
+			paths = append(paths, f.path)
+		}
+	}
+	return paths
+}
+
 // Increments returns what a patch adds at each path.
 func Increments(patch []byte) (map[string]int64, error) {
 	parser := patchParsers.Get().(*patchParser)
@@ -139,6 +150,13 @@ func (r Removers) Of(path string) (author string, known bool) {
 		found, known = r[causal.Scope{Path: path, Inside: true}]
 	}
 	return found.author, known
+}
+
+// Cleared reports whether any patch has had a null or a plain value at a path, or above it.
+func (r Removers) Cleared(path string) bool {
+	_, removed := r.Of(path)
+	_, replaced := r[causal.Scope{Path: path, Inside: true}]
+	return removed || replaced
 }
 
 // An Outline has the paths of some fields, as true if another lies inside, and of the objects around them.

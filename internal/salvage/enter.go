@@ -33,11 +33,13 @@ func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 		begun, e.Carried, e.Offsets, e.Bans = true, carried, offsets, k.bans(mine)
 		return k.finish(e, cuts, mine, emit)
 	}
-	nulls, err := k.nulls(mine, cuts, offsets)
 	var by authors
-	if err == nil && document.IsKey(k.key) && len(cuts)+len(carried)+len(offsets) > 0 {
-		by, err = k.readAuthors(mine)
+	if document.IsKey(k.key) && len(cuts)+len(carried)+len(offsets) > 0 {
+		if by, err = k.readAuthors(mine); err != nil {
+			return err
+		}
 	}
+	nulls, err := k.nulls(mine, cuts, offsets, by)
 	if err != nil {
 		return err
 	}

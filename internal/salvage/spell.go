@@ -44,39 +44,43 @@ func (k *record) pathsTaken(v causal.Version, mine *held, cut causal.Cut) (paths
 	return paths, err
 }
 
-// rewritten returns the fields that the copies will write.
-func (k *record) rewritten(mine *held) (document.Outline, error) {
-	fields := document.Outline{}
+// withoutRewritten leaves out the paths at which, or inside which, a copy will write. Its own patch says that, unless
+// it has a $max or a $min where the old value was cleared first. It also returns the fields that the copies will write.
+func (k *record) withoutRewritten(paths []string, mine *held, cleared func(path string) bool) ([]string, document.Outline, error) {
+	if len(paths) == 0 {
+		return nil, nil, nil
+	}
+	rewritten, extremes := document.Outline{}, map[string]bool{}
 	for c, v := range k.lacked(mine) {
 		left, err := k.left(c, v, mine)
 		var written []string
 		if err == nil && left.live() {
 			written, err = document.PathsTaken(causal.Version{Value: left.value}, nil, causal.CutAll)
+			for _, path := range document.Extremes(left.value) {
+				extremes[path] = true
+			}
 		}
 		if err != nil && !undecodable(err) {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, path := range written {
-			fields.Add(path)
+			rewritten.Add(path)
 		}
 	}
-	return fields, nil
-}
-
-// withoutRewritten leaves out the paths at which, or inside which, a copy will write. Its own patch says that.
-func (k *record) withoutRewritten(paths []string, mine *held) (_ []string, rewritten document.Outline, err error) {
-	if len(paths) > 0 {
-		rewritten, err = k.rewritten(mine)
-	}
-	return slices.DeleteFunc(paths, func(path string) bool { _, has := rewritten[path]; return has }), rewritten, err
+	return slices.DeleteFunc(paths, func(path string) bool {
+		_, has := rewritten[path]
+		return has && !(extremes[path] && cleared(path))
+	}), rewritten, nil
 }
 
 // nulls returns the paths at which a patch would have nulls, if it made some cuts and offsets.
-func (k *record) nulls(mine *held, cuts map[causal.Dot]causal.Cut, offsets causal.Counts) ([]string, error) {
+func (k *record) nulls(mine *held, cuts map[causal.Dot]causal.Cut, offsets causal.Counts, by authors) ([]string, error) {
 	removed, err := k.removedPaths(mine, cuts, offsets)
 	var staying document.Outline
-	if err == nil {
-		removed, staying, err = k.withoutRewritten(removed, mine)
+	if err == nil { // an edit that is in no log may have cleared any field
+		removed, staying, err = k.withoutRewritten(removed, mine, func(path string) bool {
+			return len(k.unlogged)+len(k.gaps) > 0 || by.removers.Cleared(path)
+		})
 	}
 	if err != nil || len(removed) == 0 {
 		return nil, err
@@ -146,7 +150,7 @@ func (k *record) unlisted(mine *held) (note string, _ error) {
 		paths, err = k.removedPaths(mine, cuts, k.Offsets.Keep(func(c causal.Count) bool { return !mine.Offsets.Covers(c) && !k.suspects.Has(c.Dot) }))
 	}
 	if err == nil {
-		paths, _, err = k.withoutRewritten(paths, mine)
+		paths, _, err = k.withoutRewritten(paths, mine, func(string) bool { return false })
 	}
 	if len(paths) > 0 {
 		note = fmt.Sprintf("; the folders have removed the fields %q, which the cluster still shows", paths)

@@ -330,6 +330,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks7: A branch that was renamed twice got its old name back](bug-forks7-renamed-back.md) | 2027-01-05 | Fixed |
 | [Forks8: Ordinary faults were taken for a resumed machine](bug-forks8-doubt-after-ordinary-faults.md) | 2027-01-05 | Fixed |
 | [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
+| [Gantry2: The feed lacked the removal that a salvaged `$max` followed](bug-gantry2-salvaged-max-hides-a-removal.md) | 2027-01-09 | Fixed |
+| [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-09 | Open |
 | [Gate1: Repeating a finished removal let a retired disk back in](bug-gate1-repeated-removal.md) | 2027-01-09 | Fixed |
 | [Gate2: A revoked token could end an old disk's wait](bug-gate2-revoked-token-ends-a-wait.md) | 2027-01-09 | Fixed |
 | [Gate3: A removal, a scrub and a backup ignored their bodies](bug-gate3-ignored-bodies.md) | 2027-01-09 | Fixed |

@@ -26,3 +26,31 @@ func TestTheEditsThatFollowALostOneArriveWithNoOperator(t *testing.T) {
 		})
 	})
 }
+
+func TestSalvagesOfAnEarlierAndALaterFolderAcrossACutUndoNoDelete(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Gantry3", `the deleted value is back`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			a, b, third := abc(c)
+			settle(c)
+			isolate(c, third)
+			seen := a.Put(wagon, "x", causal.Context{})
+			c.Await("the write to spread", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+			c.Must(b.Stop())
+			a.Delete(wagon, seen)
+			folders := []sim.Folder{a.SetAside(), b.SetAside()}
+			c.Heal()
+			c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+			c.Converge()
+			isolate(c, b)
+			for i, folder := range folders {
+				req := c.Members[i].Bring(folder)
+				req.Force = true
+				c.Members[i].SalvageAs(req)
+			}
+			c.Heal()
+			c.Converge()
+			check(c, len(third.Values(wagon)) == 0, "the deleted value is back")
+		})
+	})
+}

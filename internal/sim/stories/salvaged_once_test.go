@@ -275,3 +275,25 @@ func TestASalvageDeletesAnIndexWhoseTombstoneItsFolderHasTrimmed(t *testing.T) {
 		c.Must(a.Node().DropIndex(ctx, replica.Session{}, "later"))
 	})
 }
+
+func TestTheFeedHasTheRemovalThatASalvagedMaxFollows(t *testing.T) {
+	t.Parallel()
+	for first, want := range map[string][]string{
+		`{"km":null}`:         {`bob w {"km":null}`, `cat w {"km":{"$max":12}}`},
+		``:                    {`bob w {"km":null}`, `cat w {"km":{"$max":12}}`},
+		`{"km":{"$max":200}}`: {`bob w {"km":{"$max":200}}`, `cat w {"km":{"$max":12}}`},
+	} {
+		sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+			b := c.Members[1]
+			patchAs(c, b, "ann", "w", `{"km":{"$max":100}}`)
+			folder := strand(c, func(a *sim.Member) {
+				patchAs(c, a, "bob", "w", first)
+				patchAs(c, a, "cat", "w", `{"km":{"$max":12}}`)
+			})
+			before := feedEnd(c, b)
+			b.Salvage(folder)
+			got, _ := fedSince(c, b, before)
+			check(c, slices.Equal(got, want), "after %s the feed has %q, want %q", first, got, want)
+		})
+	}
+}
