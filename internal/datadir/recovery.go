@@ -215,7 +215,7 @@ func (s *Recovery) discard(ctx context.Context, peers Peers) {
 	had, files := s.replica.Origins().With(clock), s.replica.Volume()
 	kept := slices.DeleteFunc(slices.Clone(*s.kept.Load()), func(log *wal.Quarantined) bool {
 		needed := len(had.Lacking(log.Last)) > 0 || log.EndUnknown || s.replica.Unsent().Among(log.Last)
-		return !disk.Exists(files, log.Dir) || !needed && !s.mayHoldBranch(ctx, log, peers) && disk.RemoveAll(files, log.Dir) == nil
+		return !disk.Exists(files, log.Dir) || !needed && !s.mayHoldBranch(ctx, log, peers) && disk.Discard(files, log.Dir) == nil
 	})
 	s.kept.Store(&kept)
 	s.noteUnjudged(kept)

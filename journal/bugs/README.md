@@ -332,6 +332,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
 | [Gantry2: The feed lacked the removal that a salvaged `$max` followed](bug-gantry2-salvaged-max-hides-a-removal.md) | 2027-01-09 | Fixed |
 | [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-09 | Open |
+| [Gantry4: A log that could not be removed raised `log_unreadable` for good](bug-gantry4-half-removed-log-seems-unreadable.md) | 2027-01-09 | Fixed |
 | [Gate1: Repeating a finished removal let a retired disk back in](bug-gate1-repeated-removal.md) | 2027-01-09 | Fixed |
 | [Gate2: A revoked token could end an old disk's wait](bug-gate2-revoked-token-ends-a-wait.md) | 2027-01-09 | Fixed |
 | [Gate3: A removal, a scrub and a backup ignored their bodies](bug-gate3-ignored-bodies.md) | 2027-01-09 | Fixed |

@@ -2,7 +2,6 @@ package db
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 
@@ -78,14 +77,7 @@ func (d *DB) openTree() (err error) {
 	return err
 }
 
-// discard removes a folder, or else frees its name, if it has a damaged inode that cannot be unlinked.
-func (d *DB) discard(name string) error {
-	err := disk.RemoveAll(d.Volume, d.path(name))
-	if disk.Unreadable(err) {
-		return d.Volume.Rename(d.path(name), d.path(name+"-"+rand.Text()))
-	}
-	return err
-}
+func (d *DB) discard(name string) error { return disk.Discard(d.Volume, d.path(name)) }
 
 func (d *DB) moveAside(name, aside string) error {
 	if err := d.discard(aside); err != nil {

@@ -120,6 +120,10 @@ func TestNoBadInodeKeepsAMembersUnsentWriteFromItsPeer(t *testing.T) {
 					a.Want(key(0), "x")
 					restart(c, a)
 				}
+				c.Rounds(2 * sim.ConvergeRounds)
+				if name := path.Base(paths[i]); name == "own" || name == "window" {
+					check(c, !disk.Exists(a.Disk.FS(), sim.DataDir+"/salvage-0000") && !has(a, "log_unreadable"), "it keeps a log that has lost nothing")
+				}
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
@@ -38,4 +39,15 @@ func Lock(files vfs.FS, path string) (io.Closer, error) {
 		return files.Lock(path + standInSuffix)
 	}
 	return lock, err
+}
+
+// Discard removes a folder. If a bad inode in it cannot be unlinked, what is left goes under a name that nothing reads.
+func Discard(files vfs.FS, dir string) error {
+	err := RemoveAll(files, dir)
+	if parent := files.PathDir(dir); Unreadable(err) {
+		if err = files.Rename(dir, files.PathJoin(parent, "unremovable-"+rand.Text())); err == nil {
+			return SyncDir(files, parent)
+		}
+	}
+	return err
 }
