@@ -333,6 +333,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gantry2: The feed lacked the removal that a salvaged `$max` followed](bug-gantry2-salvaged-max-hides-a-removal.md) | 2027-01-09 | Fixed |
 | [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-09 | Open |
 | [Gantry4: A log that could not be removed raised `log_unreadable` for good](bug-gantry4-half-removed-log-seems-unreadable.md) | 2027-01-09 | Fixed |
+| [Gantry5: A state delta waits for the absent keepers of a removed member's hashes](bug-gantry5-removed-members-hashes-are-awaited.md) | 2027-01-09 | Open |
 | [Gate1: Repeating a finished removal let a retired disk back in](bug-gate1-repeated-removal.md) | 2027-01-09 | Fixed |
 | [Gate2: A revoked token could end an old disk's wait](bug-gate2-revoked-token-ends-a-wait.md) | 2027-01-09 | Fixed |
 | [Gate3: A removal, a scrub and a backup ignored their bodies](bug-gate3-ignored-bodies.md) | 2027-01-09 | Fixed |
@@ -767,6 +768,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
 | [Thaw1: An edit that replaced a write of one life removes the other life's](bug-thaw1-removal-meets-the-other-life.md) | 2027-01-09 | Open |
 | [Thaw2: A member with an old disk listed its edges for a revoked token](bug-thaw2-revoked-token-lists-edges.md) | 2027-01-09 | Fixed |
+| [Ticket10: A CSV's count is doubled at a member that is behind on a slow line](bug-ticket10-import-behind-a-slow-line.md) | 2027-01-09 | Open |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
 | [Tokens2: A second rotation said that it had made new keys, and made none](bug-tokens2-rotation-under-way.md) | 2027-01-06 | Fixed |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |
