@@ -134,6 +134,11 @@ func (r *run) rosterAround(f *folder, members *roster.Roster) *roster.Roster {
 }
 
 func (r *run) open(f *folder) (err error) {
+	for _, dir := range []string{f.Store, f.Log} {
+		if _, err := r.FS.Stat(dir); disk.BadInode(err) {
+			r.warn("%s has a bad inode, so none of it was read: keep %s, check the file system, and salvage it again", dir, f.Name)
+		}
+	}
 	var facts [][]byte
 	if f.Store != "" {
 		if err := r.openStore(f); err != nil {

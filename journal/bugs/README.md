@@ -334,6 +334,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-09 | Open |
 | [Gantry4: A log that could not be removed raised `log_unreadable` for good](bug-gantry4-half-removed-log-seems-unreadable.md) | 2027-01-09 | Fixed |
 | [Gantry5: A state delta waits for the absent keepers of a removed member's hashes](bug-gantry5-removed-members-hashes-are-awaited.md) | 2027-01-09 | Open |
+| [Gantry6: A salvage failed at a store with a bad inode](bug-gantry6-salvage-fails-at-a-bad-store-inode.md) | 2027-01-09 | Fixed |
 | [Gate1: Repeating a finished removal let a retired disk back in](bug-gate1-repeated-removal.md) | 2027-01-09 | Fixed |
 | [Gate2: A revoked token could end an old disk's wait](bug-gate2-revoked-token-ends-a-wait.md) | 2027-01-09 | Fixed |
 | [Gate3: A removal, a scrub and a backup ignored their bodies](bug-gate3-ignored-bodies.md) | 2027-01-09 | Fixed |

@@ -143,3 +143,16 @@ func TestAMemberServesAgainThoughTheFolderOfItsStoreHasABadInode(t *testing.T) {
 		})
 	})
 }
+
+func TestASalvageEntersTheLogOfAFolderWhoseStoreHasABadInode(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		b := c.Members[1]
+		folder := strand(c, func(a *sim.Member) { a.Put(wagon, "unsent", causal.Context{}) })
+		req := b.Bring(folder)
+		b.Disk.SpoilInode("/" + folder.Name + "/store")
+		got := b.SalvageAs(req)
+		check(c, strings.Contains(strings.Join(got.Warnings, ""), "bad inode"), "it warns of %q", got.Warnings)
+		b.Want(wagon, "unsent")
+	})
+}

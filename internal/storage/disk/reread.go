@@ -56,6 +56,9 @@ func readsOthers(files vfs.FS, path string) bool {
 	if v, ok := files.(*Volume); ok {
 		dir = v.dir
 	}
+	for _, err := files.Stat(dir); BadInode(err) && files.PathDir(dir) != dir; _, err = files.Stat(dir) { // it has nothing to read
+		dir = files.PathDir(dir)
+	}
 	if strings.HasSuffix(path, TableSuffix) {
 		p.suffix = TableSuffix
 	}

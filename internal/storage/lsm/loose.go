@@ -15,7 +15,7 @@ import (
 // so those of the base, which have no filters, come first. That is a guess, so no entry of a loose tree hides older ones.
 func (t *Tree) loadLoose() (*version, error) {
 	names, err := t.opts.FS.List(t.opts.Dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || disk.BadInode(err) {
 		err = nil
 	}
 	var tables []virtualTable
