@@ -31,7 +31,7 @@ Only the masks and this design were built.
 
 | | bytes |
 | --- | --- |
-| a version that replaced nothing, or that a member wrote over members' versions | 0 |
+| a version that replaced nothing, or that a member wrote | 0 |
 | a version that replaced one value in a settled record | 13 to 15, for as long as it lives |
 | each further stream or origin, while the record is never settled | 10 to 12 |
 | the most, at 64 ranges | about 770 |
@@ -45,7 +45,7 @@ All are in W28, or are as they were. Each can only show a replaced value until t
 - A list has the 64 most recent ranges. A key that is never settled, because it is hot or a member is away, forgets the streams before those.
 - A home does not list an ancestor that was already lost when it made the write. It bans that, so it takes a second loss, of that write, for this to matter. A patch does not pass on a salvage's copy that has gone, since no clock says who has had that.
 - A context that has no room for all its running sums sends only the offsets that it names.
-- At the members, a member's version lists [only edges' writes](bugs/bug-halt2-an-edges-write-after-a-comparison.md). It [gains the rest as it is pulled](bugs/bug-audit1-what-a-lost-edit-had-replaced.md).
+- A member's version lists nothing at the members. It [gains a list as it is pulled](bugs/bug-audit1-what-a-lost-edit-had-replaced.md).
 
 ## Checks
 

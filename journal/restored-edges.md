@@ -14,9 +14,9 @@ Three signs set one durable flag, and only an install or `--accept-stale-data` c
 | --- | --- |
 | the marker file has another identity | a copied folder. It is replaced each minute, since rsync would have left `edge.json` in place |
 | a session from the disk's last run or a later one is ahead of it, before any parent has answered | an image, with no link |
-| a hello, or another parent that is asked at the start, has a receipt for operations that the disk never wrote | an image, with a link |
+| a hello has a receipt for operations that the disk never wrote | an image, with a link |
 
-Reads and conditional writes wait up to 5 s after a start for that hello and those answers. A possible retry waits for as long as a parent is answering.
+Reads and conditional writes wait up to 5 s after a start for that hello, and for the other parents' receipts, which only put retries in doubt. A possible retry waits for as long as a parent is answering.
 
 ## What was rejected
 

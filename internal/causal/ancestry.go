@@ -10,16 +10,13 @@ import (
 // An edge's context names only the versions that its client was shown, and relies on those having removed the ones before.
 // If the members lose such a version, what it had replaced is back until it is made again. So a version that an edge wrote
 // lists its ancestors in its byline, and a write that has seen the version replaces them too.
-// A member's own version lists only edges' writes, whose labels no header keeps. Its parent and the edge work out the rest as it is pulled.
+// A member's own version lists none, so its parent and the edge work those out as it is pulled.
 //
 // The list needs no scopes, because of one invariant: the home that made the version had had every version of the key that
 // the list covers, and so has whoever holds the version (R3). Each part of an ancestor is thus either shown or gone.
 
 // AncestorsMax bounds a list of ancestors. It takes about 12 bytes for each stream or origin that has written the key.
 const AncestorsMax = 64
-
-// NamedCounterMax is the highest counter that an edge's write may name, since a tablet's numbers hold no more. Release 2.0 stored higher labels.
-const NamedCounterMax = 1<<53 - 1
 
 // Ancestors are ranges of versions' names, the most recently replaced first. They are never changed in place.
 type Ancestors []Range

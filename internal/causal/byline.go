@@ -30,7 +30,7 @@ type Byline struct {
 // Encode returns b as an Author.
 func (b Byline) Encode() []byte { return b.EncodeWith(Ancestry{}) }
 
-// EncodeWith is Encode for one version, whose ancestry comes last.
+// EncodeWith is Encode for one version, whose ancestry comes last. A member's own version has one only in an edge's view.
 func (b Byline) EncodeWith(ancestry Ancestry) []byte {
 	if b.Edge == "" && !ancestry.Empty() {
 		return ancestry.Append(append([]byte(b.Name), 0, 0))

@@ -1,7 +1,6 @@
 package causal
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 )
@@ -23,10 +22,9 @@ type Draft struct {
 	unpassed []Deadline
 
 	awaits             []Awaited
-	values, tombstones int       // that Replace has been given to drop
-	labels             Ancestors // of the edges' writes that the edit takes from, and that those had replaced
-	reading            Reading   // of the record's versions
-	ownTop             Dropped   // the origin's highest dot in the record, alive or gone
+	values, tombstones int     // that Replace has been given to drop
+	reading            Reading // of the record's versions
+	ownTop             Dropped // the origin's highest dot in the record, alive or gone
 	// unseen has the versions that keep a part which the context has not seen.
 	unseen     Reading
 	lastUnseen Dot
@@ -95,33 +93,13 @@ func (d *Draft) Drop(v *Version) {
 		effect = DropsTombstone
 	}
 	d.await(v, Awaited{Dot: v.Dot, Effect: effect, Stamp: v.Time})
-	d.noteLabels(v)
 }
 
 // Cut has the edit take some of v's parts, and leave others.
 func (d *Draft) Cut(v *Version, cut Cut) {
 	d.await(v, Awaited{Dot: v.Dot, Effect: Cuts, Cut: cut})
-	d.noteLabels(v)
 	d.keep(v)
 }
-
-// noteLabels notes a version's label, and those that it lists unless their removals are stable.
-func (d *Draft) noteLabels(v *Version) {
-	if v.Tombstone || bytes.IndexByte(v.Author, 0) < 0 {
-		return
-	}
-	var names Ancestors
-	if name := v.Name(); name != v.Dot {
-		names = Ancestors{Through(name)}
-	}
-	if !d.at.Stable(v.Dot) {
-		names = append(names, v.Ancestry().Known...)
-	}
-	d.labels = d.labels.With(slices.DeleteFunc(names, func(r Range) bool { return !r.Origin.MayBeStream() || r.Through > NamedCounterMax })...)
-}
-
-// Labels returns the ancestors that a member's own version lists.
-func (d *Draft) Labels() Ancestors { return d.labels }
 
 // Leave has the edit take nothing from v. It still waits for v, unless v is stable or of its own origin.
 func (d *Draft) Leave(v *Version) {

@@ -27,7 +27,7 @@ type Edit struct {
 	Sums, Offsets Counts
 	// Carried are running sums that have dots of their own: those of an edge's stream, or of other edits that a salvage has found in a folder.
 	Carried Counts
-	// Author, unless it is empty, stands in for the batch's. It adds an [Ancestry], or is a salvage's, whose batch has the writes of many.
+	// Author, unless it is empty, stands in for the batch's. Only a salvage sets it, whose batch has the writes of many.
 	Author string
 }
 

@@ -40,8 +40,6 @@ type Drafted struct {
 	// Thinned has, in dot order, the extremes and markers that the edit cuts whether or not its context has seen them.
 	// At an edge it also has the parts that the context has seen without the rest of their patches.
 	Thinned []causal.VersionCut
-	// Labels are as [causal.Draft.Labels] returns.
-	Labels causal.Ancestors
 
 	answer causal.Answer
 	own    causal.Tally
@@ -125,11 +123,7 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 		work += partBytes + len(f.path)
 	}
 	answer, err := dr.finish(text)
-	drafted := Drafted{Edit: dr.edit, Work: work, Thinned: dr.thinnedCuts, answer: answer, own: dr.own}
-	if dr.kernel != nil {
-		drafted.Labels = dr.kernel.Labels()
-	}
-	return drafted, err
+	return Drafted{Edit: dr.edit, Work: work, Thinned: dr.thinnedCuts, answer: answer, own: dr.own}, err
 }
 
 // firstBytesMax is too short for any patch to take a new document past a limit.

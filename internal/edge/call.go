@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,6 +58,7 @@ type caller struct {
 	calendar       timegap.Calendar
 	transport      http.RoundTripper
 	sent, received atomic.Uint64
+	answerers      sync.Map // has the addresses that have answered some request
 	// slow says that a large push has run out of time, and that none has been quick since.
 	slow atomic.Bool
 }
@@ -87,6 +89,7 @@ func (c *caller) post(ctx context.Context, address, path, token, contentType str
 		return nil, errors.Join(a.why(err), a.Close())
 	}
 	c.sent.Add(uint64(len(body)))
+	c.answerers.Store(address, true)
 	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
 		c.calendar.Hear(date)
 	}

@@ -132,7 +132,7 @@ func (e *Edge) start() error {
 	}
 	st.Stale, st.Owner = st.Stale && !e.opts.AcceptStaleData, owner{e.opts.Name, e.opts.Cluster}
 	e.lastRunBegan = st.Began
-	e.pendingBytes.Store(e.db.CountedBytes())
+	e.pendingBytes.Store(e.weighPending(st))
 	e.link.calendar.Hear(time.UnixMicro(max(int64(st.Began), st.cursor.current.UnixMicro())))
 	e.state.Store(st)
 	roomy, cancel := e.db.Volume.UnlessFull(e.ctx)

@@ -31,9 +31,9 @@ type link struct {
 	// greeting ends when the first pull has had the edge's receipts or a commit, or has failed.
 	greeting    context.Context
 	endGreeting context.CancelFunc
-	// hearing ends after that, once the other parents have been asked too. briefHearing lasts greetingWait at most.
-	hearing, briefHearing context.Context
-	endHearing            context.CancelFunc
+	// hearing ends after that, once the other parents have been asked too. It lasts greetingWait at most.
+	hearing    context.Context
+	endHearing context.CancelFunc
 
 	mu        sync.Mutex
 	now       linkState
@@ -61,9 +61,7 @@ func (l *link) init(e *Edge) {
 	l.transport, l.began, l.addresses, l.endPull = e.opts.Transport, signal.NewNudge(), map[causal.MemberID]string{}, func(error) {}
 	l.policy.Store(&policy{st.Revoked, st.Declared})
 	l.greeting, l.endGreeting = context.WithCancel(e.ctx)
-	heard, end := context.WithCancel(e.ctx)
-	brief, endBrief := context.WithTimeout(heard, greetingWait)
-	l.hearing, l.briefHearing, l.endHearing = heard, brief, func() { end(); endBrief() }
+	l.hearing, l.endHearing = context.WithTimeout(e.ctx, greetingWait)
 	if l.now.address = e.opts.Parents[0]; slices.Contains(e.opts.Parents, st.Address) {
 		l.now.address, l.addresses[st.Parent] = st.Address, st.Address
 	}

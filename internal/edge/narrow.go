@@ -10,8 +10,7 @@ import (
 
 // An edge that gives up a prefix must not keep its records in spares. Such a spare is emptied, and keeps its place so that
 // its stream has no gap. A batch that also wrote under a remaining prefix cannot be sent in part. It is emptied too, as are
-// the earlier spares of its keys, since those could bring back what it deleted, and the later ones that continue its running sums,
-// since those would count its increments.
+// the earlier spares of its keys, since those could bring back what it deleted.
 
 // vetted says which spares have been checked against the prefixes. Only maintain uses it.
 type vetted struct {
@@ -62,45 +61,29 @@ func (e *Edge) narrowSpares() error {
 // sparesToEmpty chooses among some, which are in the order of writing, and returns the latest first.
 // spreads says that some of them have keys that are still held.
 func (e *Edge) sparesToEmpty(labels []causal.Dot, held wire.Prefixes) (due []causal.Dot, spreads bool, _ error) {
-	for continuing, known := map[causal.Dot]bool{}, -1; len(continuing) > known; {
-		shared, chosen := map[string]bool{}, map[causal.Dot]bool{}
-		due, known = nil, len(continuing)
-		for _, label := range slices.Backward(labels) {
-			op, err := readOperation(e.db.Tree, label)
-			if err != nil {
-				return nil, false, err
-			} else if !continuing[label] && !slices.ContainsFunc(op.Writes, func(w wire.Write) bool { return !held.Hold(w.Key) || shared[w.Key] }) {
-				continue
-			}
-			due, chosen[label] = append(due, label), true
-			for _, w := range op.Writes {
-				if held.Hold(w.Key) {
-					shared[w.Key], spreads = true, true
-				}
-			}
+	shared := map[string]bool{}
+	for _, label := range slices.Backward(labels) {
+		op, err := readOperation(e.db.Tree, label)
+		if err != nil {
+			return nil, false, err
+		} else if !slices.ContainsFunc(op.Writes, func(w wire.Write) bool { return !held.Hold(w.Key) || shared[w.Key] }) {
+			continue
 		}
-		for _, label := range labels {
-			if !chosen[label] && e.continuesEmptied(label, chosen) {
-				continuing[label], chosen[label] = true, true
+		due = append(due, label)
+		for _, w := range op.Writes {
+			if held.Hold(w.Key) {
+				shared[w.Key] = true
 			}
 		}
 	}
-	return due, spreads, nil
+	return due, len(shared) > 0, nil
 }
 
-// continuesEmptied reports whether an operation adds to the running sum of one that has no writes, or is chosen to lose them.
-func (e *Edge) continuesEmptied(label causal.Dot, chosen map[causal.Dot]bool) bool {
-	return slices.ContainsFunc(e.continuedBy(label, ""), func(c causal.Count) bool {
-		earlier, err := readOperation(e.db.Tree, c.Dot)
-		return chosen[c.Dot] || err == nil && len(earlier.Writes) == 0
-	})
-}
-
-// continuedBy returns the running sums that an operation adds to, of one key or if that is empty of all. One that cannot be read has none.
+// continuedBy returns a key's running sums that an operation adds to. One that cannot be read has none.
 func (e *Edge) continuedBy(label causal.Dot, key string) (sums []causal.Count) {
 	op, _ := readOperation(e.db.Tree, label)
 	for _, w := range op.Writes {
-		if len(w.Offsets) > 0 && (key == "" || w.Key == key) {
+		if len(w.Offsets) > 0 && w.Key == key {
 			w.Value, _ = e.db.Tree.Get(valueKey(label, w.Key))
 			sums = append(sums, w.Continued(label)...)
 		}

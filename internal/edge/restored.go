@@ -104,27 +104,21 @@ func (e *Edge) heed(ctx context.Context, session engine.Session, err error) {
 	e.heeded.Store(e.updateMeta(ctx, change) == nil)
 }
 
-// hearParents runs once after a start. The disk's other life may have moved to another parent, whose
-// receipts the pull cannot bring while its own parent is down or cut off.
+// hearParents runs once after a start. The disk's other life may have moved to another parent, whose receipts the pull cannot bring
+// while its own parent is down or cut off. They only put retries in doubt, since an operator may have accepted that life's loss.
 func (e *Edge) hearParents() {
 	defer e.link.endHearing()
 	if e.state.Load().unready() == nil { // or else checkSource asks them
-		known, change, own := wire.Known{Started: true}, (*meta).distrustDisk, e.link.state().address
-		if e.opts.AcceptStaleData {
-			change = (*meta).doubtRetries
-		}
+		known, own := wire.Known{Started: true}, e.link.state().address
 		e.peek(func() { known.Clock = e.clock.Clone() })
 		others := slices.DeleteFunc(slices.Clone(e.opts.Parents), func(address string) bool { return address == own })
-		limited, cancel := context.WithTimeout(e.ctx, silenceMax)
-		defer cancel()
-		e.askPolicies(limited, others, known, func(_ int, said wire.Policy) {
+		e.askPolicies(e.ctx, others, known, func(_ int, said wire.Policy) {
 			var receipts []wire.Receipt
 			for stream, made := range said.Receipts {
 				receipts = append(receipts, wire.Receipt{Stream: stream, Made: made})
 			}
-			wasStale := e.state.Load().Stale
-			if len(receipts) > 0 && e.heedReceipts(e.ctx, receipts, change) == nil && !wasStale && e.state.Load().Stale {
-				e.link.restart()
+			if len(receipts) > 0 {
+				_ = e.heedReceipts(e.ctx, receipts, (*meta).doubtRetries) // a disk that refuses this takes no retry either
 			}
 		})
 	}
@@ -150,9 +144,9 @@ func (e *Edge) heedReceipts(ctx context.Context, receipts []wire.Receipt, change
 }
 
 // awaitGreeting holds up a call just after a start, until the parents have had the time to say whether the disk is old.
-// If patient is set, it waits for as long as a parent is answering.
+// If patient is set, it waits for as long as its own parent is answering.
 func (e *Edge) awaitGreeting(ctx context.Context, patient bool) error {
-	for _, wait := range []context.Context{e.link.briefHearing, e.link.hearing} {
+	for _, wait := range []context.Context{e.link.hearing, e.link.greeting} {
 		if wait.Err() == nil {
 			select {
 			case <-wait.Done():
@@ -160,7 +154,8 @@ func (e *Edge) awaitGreeting(ctx context.Context, patient bool) error {
 				return ctx.Err()
 			}
 		}
-		if answered := e.link.sent.Load() > 0; !patient || !answered {
+		_, answered := e.link.answerers.Load(e.link.state().address)
+		if !patient || !answered {
 			break
 		}
 	}

@@ -65,3 +65,17 @@ func (c *comparison) checkRoom() error {
 	c.e.cramped.Store(true)
 	return fmt.Errorf("the disk has no room to install the parent's records, of which %d bytes have come", staged)
 }
+
+// weighPending returns about what the pending operations take.
+func (e *Edge) weighPending(st *state) (bytes int64) {
+	pending := streams{}
+	for id, s := range st.outbox {
+		pending[id] = stream{released: s.made, last: s.last}
+	}
+	for op, err := range operations(e.db.Tree, pending) {
+		if err == nil {
+			bytes += op.bytes()
+		}
+	}
+	return bytes
+}

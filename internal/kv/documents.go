@@ -195,8 +195,8 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 	if errors.Is(err, document.ErrTooManyValues) {
 		err = fmt.Errorf("%w: %w", ErrTooManySiblings, err)
 	}
-	cost := draftCost{len(op.Value) + drafted.Size() + 2*causal.AwaitedBytes*len(drafted.Labels), drafted.Work}
-	return &prepared{edit: drafted.Edit, thinned: drafted.Thinned, labels: drafted.Labels, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
+	cost := draftCost{len(op.Value) + drafted.Size(), drafted.Work}
+	return &prepared{edit: drafted.Edit, thinned: drafted.Thinned, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
 }
 
 // lockedValidationMax is about a millisecond. A document that costs more is validated without the write lock.

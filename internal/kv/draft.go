@@ -29,7 +29,6 @@ var errLongDraft = errors.New("its patches take too long to draft")
 type prepared struct {
 	edit     causal.Edit // without its key and value
 	thinned  []causal.VersionCut
-	labels   causal.Ancestors // that its version lists
 	answer   func(causal.Dot) causal.Answer
 	origin   causal.Origin // that it must be made under
 	siblings int           // as in a Result
@@ -67,9 +66,6 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 		}
 		p.edit.Key, p.edit.Value = op.Key, b.Edits[i].Value
 		p.edit.Contested = p.edit.Contested || req.Behind
-		if len(p.labels) > 0 && !p.edit.Tombstone {
-			p.edit.Author = string(causal.Byline{Name: req.Author}.EncodeWith(causal.Ancestry{Known: p.labels}))
-		}
 		b.Edits[i], answers[i] = p.edit, answer{p.answer(b.Dot(i)), p.siblings}
 		if op.implied { // a retry will not have that context
 			answers[i].Answer = causal.Answer{Context: answers[i].To(op.Context), Whole: true}
@@ -129,10 +125,9 @@ func (db *DB) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.V
 		return p
 	}
 	written := draft.FinishValue(&p.edit)
-	p.labels = draft.Labels()
 	p.answer = func(dot causal.Dot) causal.Answer { return written.At(dot, true, causal.Tally{}) }
 	p.edit.Contested = kept.all.siblings > 0 || replaced.all.siblings > 1
-	if p.cost.bytes = causal.AwaitedBytes * (len(p.edit.Awaits) + 2*len(p.labels)); len(p.edit.Bans) > 0 {
+	if p.cost.bytes = causal.AwaitedBytes * len(p.edit.Awaits); len(p.edit.Bans) > 0 {
 		p.cost.bytes += len(p.edit.Bans.Append(nil))
 	}
 	if !op.Delete {

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -61,9 +60,9 @@ func quickShape(key string, record store.Record) shape {
 	s := shape{heads: causal.Record{Header: whole.Header, Versions: slices.Clone(whole.Versions)}, lengths: make([]int, len(whole.Versions))}
 	for i := range s.heads.Versions {
 		v := &s.heads.Versions[i]
-		if s.lengths[i], v.Value = wide.Length(v.Value), nil; bytes.IndexByte(v.Author, 0) < 0 {
+		if s.lengths[i], v.Value = wide.Length(v.Value), nil; v.Name() == v.Dot {
 			v.Author = nil
-		} else { // it has a label, by which a context may have seen it, or ancestors
+		} else { // a context may have seen it by its label
 			v.Author = slices.Clone(v.Author)
 		}
 	}

@@ -346,7 +346,6 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gate9: One page of the feed could read the whole log](bug-gate9-unbounded-page.md) | 2027-01-09 | Fixed |
 | [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
 | [Halt1: Spares expired before their site could learn of a restore](bug-halt1-spares-expire-before-the-news.md) | 2027-01-09 | Fixed |
-| [Halt2: After a comparison, an edge's write left another edge's that a lost edit had replaced](bug-halt2-an-edges-write-after-a-comparison.md) | 2027-01-09 | Fixed |
 | [Halt3: An edge that its own writes had filled stayed full](bug-halt3-an-edges-own-writes-keep-it-full.md) | 2027-01-09 | Fixed |
 | [Halt4: A tablet that saves to many keys have filled may pull nothing more](bug-halt4-a-full-tablet-pulls-nothing.md) | 2027-01-09 | Open |
 | [Halt5: An edge's write leaves a value that only the context of a member's lost edit had seen](bug-halt5-a-members-edit-with-an-old-context.md) | 2027-01-09 | Open |
@@ -679,6 +678,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Shed7: An increment dropped a context's witnesses](bug-shed7-increment-drops-witnesses.md) | 2027-01-09 | Fixed |
 | [Shed8: A context of many writes by turns removed the other client's value](bug-shed8-joined-gaps-removed-unseen-values.md) | 2027-01-09 | Fixed |
 | [Shed9: A member counted a retry twice after damage](bug-shed9-retry-after-a-repaired-table.md) | 2027-01-09 | Fixed |
+| [Shunt1: A list in a member's byline jammed the tablets of a parent on 2.0](bug-shunt1-a-members-list-jams-a-tablet.md) | 2027-01-09 | Fixed |
+| [Shunt2: A restart with a pending write dropped an edge's spares](bug-shunt2-a-restart-drops-the-spares.md) | 2027-01-09 | Fixed |
+| [Shunt3: After a start, a retry waited for a silent parent](bug-shunt3-a-retry-waits-for-a-silent-parent.md) | 2027-01-09 | Fixed |
+| [Shunt4: An edge emptied the spares that followed a batch which the backup had](bug-shunt4-later-writes-go-with-an-emptied-batch.md) | 2027-01-09 | Fixed |
+| [Shunt5: A later increment carries in that of a batch which is not sent again](bug-shunt5-a-later-increment-carries-a-dropped-one.md) | 2027-01-09 | Open |
+| [Shunt6: A restart stopped an edge whose former disk had written at a cut-off parent](bug-shunt6-an-accepted-loss-stops-the-edge.md) | 2027-01-09 | Fixed |
+| [Shunt7: Two documents had one ETag at a tablet of a parent on 2.0](bug-shunt7-one-etag-for-two-documents.md) | 2027-01-09 | Fixed |
 | [Siding1: A late salvage brought back a record deleted since the give-up](bug-siding1-late-salvage-undoes-a-delete.md) | 2027-01-09 | Fixed |
 | [Siding2: An expired member waited for hashes that every keeper had pruned](bug-siding2-expired-member-awaits-pruned-hashes.md) | 2027-01-09 | Fixed |
 | [Siding3: A refilled member was told to wipe the only copy of its writes](bug-siding3-advice-wiped-the-only-copy.md) | 2027-01-09 | Fixed |

@@ -6,7 +6,7 @@
 
 **Cause.** A running sum is named by its last increment, and was left out of the orphans if that one would be sent again.
 
-**Fix.** The edge exports the sum as it was before the increments that it sends again. Those that continue an emptied spare are no longer sent: see [Signal13](bug-signal13-a-save-set-aside-still-counts.md).
+**Fix.** The edge exports the sum as it was before the increments that it sends again.
 
 **Test.** `TestAnIncrementThatAnEdgeDoesNotSendAgainIsExportedAndNotCounted`.
 

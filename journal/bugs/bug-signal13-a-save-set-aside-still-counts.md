@@ -6,10 +6,10 @@
 
 **Cause.** A later increment continues its stream's running sum, and so carried in that of the emptied batch.
 
-**Fix.** A spare that continues the sum of an emptied one is emptied too.
+**Fix.** A tablet's spare that continues the sum of an emptied one is emptied too. Edges, and saves that are still unsent, are left: [Shunt5](bug-shunt5-a-later-increment-carries-a-dropped-one.md).
 
 **Not chosen.** To send the rest of the batch would break D8. To take the increment out of the later sums would give a label two amounts.
 
-**Test.** `TestAnIncrementThatAnEdgeDoesNotSendAgainIsExportedAndNotCounted`, `TestATabletCountsNoIncrementOfASaveThatItHasSetAside`.
+**Test.** `TestATabletCountsNoIncrementOfASaveThatItHasSetAside`.
 
 **Cost.** After such a restore, the later increments must be entered by hand too.

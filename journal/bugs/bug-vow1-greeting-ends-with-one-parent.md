@@ -6,7 +6,7 @@
 
 **Cause.** A retry waits for a parent's first word after a start, but only the parent that the image names was asked.
 
-**Fix.** At a start, the edge also asks its other parents for the receipts that its clock does not cover, and calls wait for those answers too.
+**Fix.** At a start, the edge also asks its other parents for the receipts that its clock does not cover, and calls wait for those answers too. Such a receipt puts retries in doubt. Reads go on until the edge has moved.
 
 **Not chosen.** To move at the first failed pull would cost a comparison whenever an edge restarts with its parent, and would miss a frozen or cut-off one. To ask for all the receipts would take a stream that a copy once continued for a restore, at every start.
 

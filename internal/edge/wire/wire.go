@@ -51,7 +51,7 @@ const (
 	OperationsMax   = 1000
 	WritesMax       = 1000 // in one operation
 	// CounterMax bounds the numbers in dots and labels, so that JavaScript holds them exactly.
-	CounterMax uint64 = causal.NamedCounterMax
+	CounterMax uint64 = 1<<53 - 1
 )
 
 // ErrTooLarge says that a message is over a limit.

@@ -2,9 +2,8 @@ package edges_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
-
-	"depotledger.example/depot/internal/sim"
 )
 
 // outliveLostEdits has a cut-off parent replace some values twice, and lose its disk once the quarry has replaced or deleted the last.
@@ -57,31 +56,15 @@ func TestAnEdgesWriteReplacesWhatAMembersLostEditsHadReplaced(t *testing.T) {
 	}
 }
 
-func TestAnEdgeThatHasOnlyComparedReplacesWhatAMembersLostEditsHadReplaced(t *testing.T) {
-	for i, name := range []string{"a write that survives", "a write that is made again"} {
-		t.Run(name, func(t *testing.T) {
-			storyWithAnyIDs(t, func(y yard) {
-				van := y.AddEdge("van", held, []*sim.Member{y.b, y.a}[i])
-				if y.quarry.Reach(); i == 1 {
-					y.Partition(y.a)
-				}
-				y.outliveLostEdits(y.crew(van.Client()), true)
-			})
-		})
-	}
-}
-
-func TestAMembersVersionListsAnEdgesWriteOnlyUntilItsRemovalIsStable(t *testing.T) {
+// A parent on release 2.0 takes any other byline for an edge's.
+func TestAMembersBylineIsJustANameThoughItReplacesAnEdgesWrite(t *testing.T) {
 	story(t, func(y yard) {
 		y.atQuarry().put(wagon, "the edge's", "")
-		for _, want := range []int{1, 0} {
-			y.settle()
-			y.Rounds(10)
-			y.at(y.a).replace(wagon, "a member's")
-			record, err := y.a.Node().Replica().Store().Get(wagon)
-			if y.Must(err); len(record.Siblings()[0].Ancestry().Known) != want {
-				y.T.Fatalf("it lists %v, want %d", record.Siblings()[0].Ancestry().Known, want)
-			}
+		y.settle()
+		y.at(y.a).replace(wagon, "a member's")
+		record, err := y.a.Node().Replica().Store().Get(wagon)
+		if y.Must(err); slices.Contains(record.Siblings()[0].Author, 0) {
+			y.T.Fatalf("it is %q", record.Siblings()[0].Author)
 		}
 	})
 }

@@ -15,6 +15,16 @@ import (
 
 // These stories are the cases that a fix has left open. Each is expected to fail.
 
+func TestAnEdgeThatHasOnlyComparedReplacesWhatAMembersLostEditsHadReplaced(t *testing.T) {
+	bugtest.ExpectFailure(t, "Audit1b", `wagon/7 has \["new" "old"\]`, func(t *testing.T) {
+		story(t, func(y yard) {
+			van := y.AddEdge("van", held, y.b)
+			y.quarry.Reach()
+			y.outliveLostEdits(y.crew(van.Client()), true)
+		})
+	})
+}
+
 func TestAnEdgeThatHasOnlyComparedReplacesWhatThreeOriginsLostEditsHadReplaced(t *testing.T) {
 	bugtest.ExpectFailure(t, "Audit1b", `wagon/7 has \["new" "old"\]`, func(t *testing.T) {
 		edges.Run(t, sim.Config{Members: 3, GoneMax: store.GoneStoredMax}, func(w *edges.World) {
@@ -109,6 +119,22 @@ func TestAnEdgesWriteReplacesWhatTheContextOfAMembersLostEditHadSeen(t *testing.
 			a.put(wagon, "late", old)
 			_, err := a.Delete(a.ctx, wagon, first)
 			a.must(err)
+		})
+	})
+}
+
+func TestAnEdgeCountsNoIncrementOfABatchThatItDoesNotSendAgain(t *testing.T) {
+	bugtest.ExpectFailure(t, "Shunt5", `is \{"n":15\}`, func(t *testing.T) {
+		story(t, func(y yard) {
+			q := y.atQuarry()
+			q.add(10)
+			y.settle()
+			backup := y.a.Backup()
+			emptyABatch(y, q)
+			y.restoreAll(backup)
+			y.relink(y.quarry)
+			y.settle()
+			y.at(y.b).wantCount(11)
 		})
 	})
 }

@@ -121,3 +121,39 @@ func TestAnEdgeOnAnOldImageLearnsSoFromAnyParentInReach(t *testing.T) {
 		})
 	}
 }
+
+func TestARetryWaitsBrieflyForAFrozenParentAfterAStart(t *testing.T) {
+	for _, frozen := range []string{"a", "b"} {
+		t.Run(frozen, func(t *testing.T) {
+			story(t, func(y yard) {
+				y.settle()
+				y.atQuarry().want(wagon)
+				y.quarry.Line.Freeze(frozen)
+				y.quarry.Restart()
+				began := time.Now()
+				if _, err := y.atQuarry().addOnce("job"); err != nil || time.Since(began) > 6*time.Second {
+					y.T.Errorf("it took %s, and got %v", time.Since(began), err)
+				}
+			})
+		})
+	}
+}
+
+func TestAnEdgeThatWasRefilledAcrossACutAnswersAfterARestart(t *testing.T) {
+	story(t, func(y yard) {
+		y.Partition(y.a)
+		y.atQuarry().add(1)
+		y.Rounds(3)
+		y.at(y.b).put(wagon, "shown", "")
+		y.quarry.Reach(y.b)
+		y.quarry.Options.AcceptStaleData = true
+		y.quarry.Restore(sim.NewDisk().Image())
+		y.quarry.Settle()
+		y.atQuarry().want(wagon, "shown")
+		y.quarry.Options.AcceptStaleData = false
+		y.quarry.Reach(y.a, y.b)
+		y.quarry.Restart()
+		y.Rounds(5)
+		y.atQuarry().want(wagon, "shown")
+	})
+}

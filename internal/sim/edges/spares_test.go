@@ -129,22 +129,13 @@ func outliveRestore(t *testing.T, remove func(yard)) {
 }
 
 func TestAnIncrementThatAnEdgeDoesNotSendAgainIsExportedAndNotCounted(t *testing.T) {
-	batch := func(y yard, q crew) {
-		_, err := q.Batch(q.ctx, []client.Op{{Key: stock, Doc: true, Value: []byte(`{"n":{"$inc":4}}`)}, {Key: wagon, Value: []byte("withdrawn")}})
-		y.Must(err)
-		q.add(1)
-		y.settle()
-		y.quarry.SetPrefixes("stock/")
-		y.Rounds(60)
-	}
 	for name, c := range map[string]struct {
-		before, counted int
-		lose            func(yard, crew)
-		exported        int
+		counted  int
+		lose     func(yard, crew)
+		exported int
 	}{
-		"its batch is emptied":               {0, 0, batch, 5},
-		"the backup has the sum's beginning": {10, 10, batch, 15},
-		"its spare is over the limit": {0, 1, func(y yard, q crew) {
+		"its batch is emptied": {1, emptyABatch, 4},
+		"its spare is over the limit": {1, func(y yard, q crew) {
 			q.add(4)
 			for range 30 {
 				q.putPhoto(wagon)
@@ -156,9 +147,7 @@ func TestAnIncrementThatAnEdgeDoesNotSendAgainIsExportedAndNotCounted(t *testing
 		t.Run(name, func(t *testing.T) {
 			story(t, func(y yard) {
 				q := y.atQuarry()
-				if y.at(y.a).add(100); c.before > 0 {
-					q.add(c.before)
-				}
+				y.at(y.a).add(100)
 				y.settle()
 				backup := y.a.Backup()
 				c.lose(y, q)
@@ -172,4 +161,48 @@ func TestAnIncrementThatAnEdgeDoesNotSendAgainIsExportedAndNotCounted(t *testing
 			})
 		})
 	}
+}
+
+// emptyABatch has the quarry add 4 in a batch, add 1, and lose the prefix of the batch's other write.
+func emptyABatch(y yard, q crew) {
+	_, err := q.Batch(q.ctx, []client.Op{{Key: stock, Doc: true, Value: []byte(`{"n":{"$inc":4}}`)}, {Key: wagon, Value: []byte("withdrawn")}})
+	y.Must(err)
+	q.add(1)
+	y.settle()
+	y.quarry.SetPrefixes("stock/")
+	y.Rounds(60)
+}
+
+func TestARestartWithAPendingWriteKeepsAnEdgesSpares(t *testing.T) {
+	outliveRestore(t, func(y yard) {
+		y.atQuarry().remove(wagon)
+		for range 15 {
+			y.atQuarry().putPhoto(numbered(0))
+		}
+		y.settle()
+		y.quarry.Reach()
+		y.atQuarry().add(1)
+		y.quarry.Restart()
+		y.quarry.Disk.SetCapacity((y.quarry.Disk.Used() + 2<<20) * 8 / 7)
+		y.Rounds(5)
+		y.quarry.Disk.Mend()
+	})
+}
+
+func TestAnEdgeSendsAgainWhatFollowsAnEmptiedBatchThatTheBackupHas(t *testing.T) {
+	story(t, func(y yard) {
+		q := y.atQuarry()
+		_, err := q.Batch(q.ctx, []client.Op{{Key: stock, Doc: true, Value: []byte(`{"n":{"$inc":4}}`)}, {Key: wagon, Value: []byte("withdrawn")}})
+		y.Must(err)
+		y.settle()
+		backup := y.a.Backup()
+		q.add(1)
+		y.settle()
+		y.quarry.SetPrefixes("stock/")
+		y.Rounds(60)
+		y.restoreAll(backup)
+		y.relink(y.quarry)
+		y.settle()
+		y.at(y.b).wantCount(5)
+	})
 }
