@@ -118,7 +118,7 @@ func (c *tokenCreateCmd) Run(t *terminal.Terminal) error {
 }
 
 type tokenRevokeCmd struct {
-	ID string `arg:"" name:"id-or-token" help:"The token's id, or the token itself. Several may have spaces or line breaks between."`
+	ID string `arg:"" name:"id-or-token" help:"The token's id, or the token itself."`
 	target.Remote
 }
 
@@ -129,19 +129,8 @@ func (*tokenRevokeCmd) Help() string {
 }
 
 func (c *tokenRevokeCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
-	ids := strings.Fields(c.ID)
-	if len(ids) == 0 {
-		return exit.Fail(exit.Usage, "depot token list", "no id was given")
-	}
-	var failures []error
-	for _, id := range ids { // a bad one spares no other
-		failures = append(failures, c.revoke(ctx, t, depot, id))
-	}
-	return errors.Join(failures...)
-}
-
-func (c *tokenRevokeCmd) revoke(ctx context.Context, t *terminal.Terminal, depot *client.Client, id string) error {
 	const try = "the whole token, or the id that depot token create printed"
+	id := strings.TrimSpace(c.ID)
 	if issuer.IsToken(id) {
 		return exit.Fail(exit.Usage, "depot issuer block PERSON", "that is a provider's token, which cannot be revoked here")
 	} else if strings.Contains(id, ".") { // no id has one. The member checks the id, whichever way it came.

@@ -6,8 +6,10 @@
 
 **Cause.** Its `awk` gives both IDs as one argument.
 
-**Fix.** `depot token revoke` takes each word of its argument, and goes on past a bad one.
+**Fix.** Only in the guide, whose line was the fault: the runbook says to give the ID when two tokens have the name. The command's refusal is right, since only the operator knows which one leaked.
 
-**Test.** The script `tokens`.
+**What failed.** Revoking each word of the argument caused [Ticket9](bug-ticket9-another-name-was-revoked.md) and [Ticket11](bug-ticket11-the-operators-token-went-first.md), and was undone.
+
+**Test.** The script `tokens` checks that two IDs revoke nothing.
 
 **Cost.** None.
