@@ -6,7 +6,7 @@
 
 **Cause.** Only a row with every one of the header's names was taken for a header.
 
-**Fix.** The import also stops at a row that has a key's name in that key's column, or two of the names and no cell that begins with a digit.
+**Fix.** The import also stops at a row that has a key's name in that key's column, or two of the names and no digit. [Ticket7](bug-ticket7-a-sound-row-passed-for-a-header.md) and [Ticket8](bug-ticket8-a-header-with-a-year.md) refined that.
 
 **Rejected.** Stopping at a key's name in any column. Under the key `{wagon}`, a column of kinds often has `wagon`.
 

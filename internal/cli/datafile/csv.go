@@ -278,16 +278,14 @@ func (r *csvReader) hasEveryName(cells []string) bool {
 	return true
 }
 
-// isAnotherHeader reports whether a row has a required column's name in that column, or has two of the names and no number.
+// isAnotherHeader reports whether a row has a required column's name in that column, or has two of the names and no digit.
 // One name anywhere else is often data, as "wagon" is in a column of kinds.
+// If the header has digits too, a row with some need only have a required name among its two.
 func (r *csvReader) isAnotherHeader(cells []string) bool {
 	for i, c := range r.columns {
 		if c.required && isNameOf(cells[i], c) {
 			return true
 		}
-	}
-	if slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && '0' <= cell[0] && cell[0] <= '9' }) {
-		return false
 	}
 	named := map[string]bool{}
 	for _, cell := range cells {
@@ -295,8 +293,14 @@ func (r *csvReader) isAnotherHeader(cells []string) bool {
 			named[name] = true
 		}
 	}
-	return len(named) >= 2
+	if len(named) < 2 || !slices.ContainsFunc(cells, hasDigit) {
+		return len(named) >= 2
+	}
+	return slices.ContainsFunc(r.columns, func(c column) bool { return hasDigit(c.name) }) &&
+		slices.ContainsFunc(r.columns, func(c column) bool { return c.required && named[strings.ToLower(c.name)] })
 }
+
+func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
 var (
 	wordForTotal = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)

@@ -152,6 +152,8 @@ func TestCSVIsReadExactlyOrItsFaultIsNamed(t *testing.T) {
 		{"id,kind,n\n\ufeffID,depot,2027\na,york,1\n", 0, []string{"stop at line 2: the row"}},
 		{"n,id,kind\n1,a,axle\nid,depot,n\n2,york,3\n", 0, []string{`line 2: {"n":1,"id":"a","kind":"axle"}`, "stop at line 3: the row"}},
 		{"id,n,kind,site\na,,id,york\nb,7,site,kind\n", 0, []string{`line 2: {"id":"a","n":null,"kind":"id"`, `line 3: {"id":"b","n":7,"kind":"site"`}},
+		{"id,n,kind,site\nW-1,,site,kind\n", 0, []string{`line 2: {"id":"W-1","n":null,"kind":"site"`}},
+		{"id,n,2026\nn,id,2027\n1,b,5\n", 0, []string{`stop at line 2: the row "n,id,2027" looks like another header`}},
 		{"id;n\na;1", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"\"id\";\"n\"\n", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"id\tn\n", 0, []string{"stop at line 1: the header's cells are separated by tabs"}},
