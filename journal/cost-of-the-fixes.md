@@ -40,3 +40,26 @@ These are ee8046af against 7d5422c6, in turn, with `bench depot --records 300000
 | an edge's memory, MiB | 85, 87, 83 | 89, 88, 89 |
 
 The processor's time is worse in every run, by about 4%. That was not traced to one fix.
+
+## The fixes after those
+
+These are d67cf8ec against 7b8e04f3, by the same commands. The worst run applied only 20,517 edits a second, while its machine waited 218 s for its host's processors.
+
+| | before | after |
+| --- | --- | --- |
+| CPU for an edit, µs | 19.7, 18.5, 20.1 | 19.6, 23.8, 20.0 |
+| an edge's memory, MiB | 89, 86, 82 | 88, 90, 89 |
+
+## Release 3.0
+
+These are 4d49c3ad against 2.0, by the same commands. Later commits were not timed. No run lost an edit.
+
+| | 2.0 | 3.0 |
+| --- | --- | --- |
+| a member's mean CPU, % of a core | 171, 165, 164 | 170, 176, 175 |
+| p99 until an edit shows everywhere, ms | 136, 119, 133 | 138, 139, 143 |
+| p99 of a save, ms | 57, 39, 55 | 58, 49, 62 |
+| p99 of a read, ms | 26, 20, 27 | 28, 24, 29 |
+| with edges: p99 until an edit shows everywhere, ms | 42.8, 42.7, 44.8 | 43.2, 44.1, 43.7 |
+
+At the median the processor's time is 6% higher. The first three tails are worse in every pair: by 4%, 7% and 7% at the median. Nothing was tuned to win that back.

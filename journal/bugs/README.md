@@ -776,6 +776,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Thaw1: An edit that replaced a write of one life removes the other life's](bug-thaw1-removal-meets-the-other-life.md) | 2027-01-09 | Open |
 | [Thaw2: A member with an old disk listed its edges for a revoked token](bug-thaw2-revoked-token-lists-edges.md) | 2027-01-09 | Fixed |
 | [Ticket10: A CSV's count is doubled at a member that is behind on a slow line](bug-ticket10-import-behind-a-slow-line.md) | 2027-01-09 | Open |
+| [Ticket11: The runbook's line revoked the operator's token, and left the leaked one](bug-ticket11-the-operators-token-went-first.md) | 2027-01-10 | Fixed |
+| [Ticket7: A sound row passed for a second header](bug-ticket7-a-sound-row-passed-for-a-header.md) | 2027-01-10 | Fixed |
+| [Ticket8: A second header with a year was read as a row](bug-ticket8-a-header-with-a-year.md) | 2027-01-10 | Fixed |
+| [Ticket9: The runbook's line revoked the token of another name](bug-ticket9-another-name-was-revoked.md) | 2027-01-10 | Fixed |
 | [Tokens1: A restart forgot a revocation that had come without its record](bug-tokens1-restart-forgets-revocation.md) | 2027-01-05 | Fixed |
 | [Tokens2: A second rotation said that it had made new keys, and made none](bug-tokens2-rotation-under-way.md) | 2027-01-06 | Fixed |
 | [Tokens3: A token that may only write worked out other clients' values from its own contexts](bug-tokens3-hashes-in-contexts.md) | 2027-01-06 | Fixed |
