@@ -2,12 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/big"
+	"reflect"
 	"slices"
 	"strings"
-	"time"
 )
 
 // A field is one value of a document: as the replica holds it, as the caller's type
@@ -26,6 +27,10 @@ type differ struct {
 	conflicts []Conflict
 	// recode passes a document through the caller's type.
 	recode func(doc json.RawMessage) json.RawMessage
+	// declared is the caller's type.
+	declared reflect.Type
+	// outline is the stored document, with only its short fields.
+	outline json.RawMessage
 	// inArray says that paths lead through an array, so that nothing can be put at one.
 	inArray bool
 }
@@ -51,8 +56,13 @@ func (d differ) diff(f field) (any, error) {
 		}
 		f.after = total
 		return d.diff(f)
-	} else if f.after == nil && members(f.before) != nil && hides(f.stored, f.before) && d.omitsEmpty(f.path) {
-		is = map[string]json.RawMessage{} // its declared fields were cleared, and the rest stay
+	} else if f.after == nil && members(f.before) != nil && hides(f.stored, f.before) {
+		// A type that omits an object with no declared fields does so by omitzero. Otherwise the caller has removed it: from a map, or by a nil pointer.
+		if shown, read := d.recodeAt(f.path, struct{}{}); read && shown == nil {
+			is = map[string]json.RawMessage{} // its declared fields were cleared, and the rest stay
+		} else if !read && isStructField(d.declared, f.path) { // the type could not read the rest alone
+			return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
+		}
 	}
 	for _, c := range d.conflicts {
 		if c.Path == f.path || is == nil && strings.HasPrefix(c.Path, f.path+"/") {
@@ -143,7 +153,7 @@ func (d differ) array(f field) (any, error) {
 		}
 		// Of several that look alike, nothing says which has gone. One that has gone may have been edited, or moved.
 		unsure := kept[string(was[i])] && !bytes.Equal(element, gone[0]) && (hides(element, was[i]) || hides(gone[0], was[i]))
-		if unsure || added && !isScalar(element) && hides(element, was[i]) || d.moved(f.path, element, was[i]) {
+		if unsure || added && !isNumber(element) && hides(element, was[i]) || d.moved(f.path, element, was[i]) {
 			return nil, unseen
 		}
 	}
@@ -161,7 +171,7 @@ func (d differ) moved(path string, stored, before json.RawMessage) bool {
 		return true
 	}
 	had := members(before)
-	return !isScalar(stored) && slices.ContainsFunc(d.changes, func(c change) bool {
+	return !isNumber(stored) && slices.ContainsFunc(d.changes, func(c change) bool {
 		held := strings.HasPrefix(path, c.path+"/")
 		for name, value := range c.is {
 			quoted, _ := marshal(name) // it is a string
@@ -256,14 +266,32 @@ func appendChanges(changes []change, f field) []change {
 	return changes
 }
 
-// omitsEmpty reports whether the type leaves out an object at path once it has no declared fields, as omitzero does.
-// If it does not, the caller has removed the object: from a map, or by a nil pointer.
-func (d differ) omitsEmpty(path string) bool {
-	shown, read := d.recodeAt(path, struct{}{})
-	return read && shown == nil
+// isStructField reports whether a path in a type leads to a struct that is a field of another, so that it can be cleared but not removed.
+func isStructField(t reflect.Type, path string) (isField bool) {
+	for _, name := range strings.Split(path, "/")[1:] {
+		for t.Kind() == reflect.Pointer {
+			t = t.Elem()
+		}
+		if isField = t.Kind() == reflect.Struct; t.Kind() == reflect.Map {
+			t = t.Elem()
+			continue
+		} else if !isField {
+			return false
+		}
+		fields := reflect.VisibleFields(t)
+		i := slices.IndexFunc(fields, func(f reflect.StructField) bool {
+			tagged, _, _ := strings.Cut(f.Tag.Get("json"), ",")
+			return cmp.Or(tagged, f.Name) == pointerUnescaper.Replace(name)
+		})
+		if i < 0 {
+			return false
+		}
+		t = fields[i].Type
+	}
+	return isField && t.Kind() == reflect.Struct
 }
 
-// hides reports whether a stored value has a field, an element, a digit or a text that its encoding by the type has not.
+// hides reports whether a stored value has a field, an element or a digit that its encoding by the type has not.
 func hides(stored, shown json.RawMessage) bool {
 	if stored == nil || string(stored) == "null" || bytes.Equal(stored, shown) {
 		return false
@@ -277,28 +305,13 @@ func hides(stored, shown json.RawMessage) bool {
 	if all := elements(stored); all != nil {
 		return !slices.EqualFunc(all, elements(shown), func(a, b json.RawMessage) bool { return !hides(a, b) })
 	}
-	if opens(stored, '"') {
-		return !sameText(stored, shown)
-	} else if !isNumber(stored) || !isNumber(shown) {
+	if !isNumber(stored) || !isNumber(shown) {
 		return false
 	}
 	exact, _ := new(big.Rat).SetString(string(stored)) // nil if its exponent is vast
 	rounded, _ := new(big.Rat).SetString(string(shown))
 	return exact == nil || rounded == nil || exact.Cmp(rounded) != 0
 }
-
-// sameText reports whether two values are one string, or spell one time in one zone, as JavaScript and Go do differently.
-func sameText(a, b json.RawMessage) bool {
-	var textA, textB string
-	if !opens(b, '"') || json.Unmarshal(a, &textA) != nil || json.Unmarshal(b, &textB) != nil {
-		return false
-	}
-	timeA, errA := time.Parse(time.RFC3339, textA)
-	timeB, errB := time.Parse(time.RFC3339, textB)
-	return textA == textB || errA == nil && errB == nil && timeA.Format(time.RFC3339Nano) == timeB.Format(time.RFC3339Nano)
-}
-
-func isScalar(value json.RawMessage) bool { return isNumber(value) || opens(value, '"') }
 
 func isNumber(value json.RawMessage) bool {
 	return len(value) > 0 && (value[0] == '-' || '0' <= value[0] && value[0] <= '9')

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -36,24 +35,40 @@ func replaced(doc json.RawMessage, names []string, value any) json.RawMessage {
 	return doc
 }
 
-// recodeAt tries a value alone, which is quick. A type may need its other fields to show it, and is then given those too.
+// recodeAt tries a value alone, which is quick. A type may need its other fields to show it, and is then given the short ones, or else all.
 func (d differ) recodeAt(path string, value any) (_ json.RawMessage, read bool) {
 	if shown, read := d.recodeIn(nil, path, value); shown != nil || d.inArray {
 		return shown, read
 	}
+	if shown, read := d.recodeIn(d.outline, path, value); shown != nil {
+		return shown, read
+	}
 	return d.recodeIn(d.whole.stored, path, value)
+}
+
+// outline returns a document with only its short fields.
+func outline(doc json.RawMessage) json.RawMessage {
+	const shortBytes = 256
+	fields := allMembers(doc)
+	maps.DeleteFunc(fields, func(_ string, value json.RawMessage) bool { return len(value) > shortBytes })
+	return replaced(nil, nil, fields)
 }
 
 // twins are the stored names of an object that its type reads as other names, as "Fit" for "fit" or "9" for "09".
 // A patch of the type's name would leave the stored field, and the next read could show it in place of the change.
 type twins struct {
 	stored, shown map[string]json.RawMessage
+	keeps         func(name string) bool   // whether the type shows a stored name as it is, once that has a value
 	respelled     func() map[string]string // the stored names, by the type's
 }
 
 func (d differ) twinsAt(path string, stored, shown map[string]json.RawMessage) twins {
 	stored = d.withConflicts(path, stored)
-	return twins{stored, shown, sync.OnceValue(func() map[string]string {
+	keeps := func(name string) bool {
+		alone, _ := d.recodeAt(path, map[string]json.RawMessage{name: stored[name]})
+		return members(alone)[name] != nil
+	}
+	return twins{stored, shown, keeps, sync.OnceValue(func() map[string]string {
 		others := slices.DeleteFunc(slices.Collect(maps.Keys(stored)), func(name string) bool { return shown[name] != nil })
 		if len(others) == 0 {
 			return nil
@@ -95,7 +110,10 @@ func (d differ) withConflicts(path string, stored map[string]json.RawMessage) ma
 
 // of returns the stored name that the type reads as name, or "".
 func (t twins) of(name string) string {
-	return cmp.Or(otherCase(name, t.stored, t.shown), t.respelled()[name])
+	if other := otherCase(name, t.stored, t.shown); other != "" && !t.keeps(other) {
+		return other
+	}
+	return t.respelled()[name]
 }
 
 // otherCase returns a name that only the first object has, and that differs from name only in case, or "".
@@ -148,10 +166,14 @@ func (d differ) readsAlike(path string, a, b []json.RawMessage) bool {
 	}
 	read := func(array []json.RawMessage) []json.RawMessage {
 		text, _ := d.recodeIn(doc, path, array)
-		shown := elements(text)
-		slices.SortFunc(shown, func(x, y json.RawMessage) int { return bytes.Compare(x, y) })
-		return shown
+		return elements(text)
 	}
-	same := func(x, y json.RawMessage) bool { return bytes.Equal(x, y) }
-	return slices.EqualFunc(a, b, same) || slices.EqualFunc(read(a), read(b), same)
+	return slices.EqualFunc(a, b, sameBytes) || sameInAnyOrder(read(a), read(b))
+}
+
+func sameBytes(a, b json.RawMessage) bool { return bytes.Equal(a, b) }
+
+func sameInAnyOrder(a, b []json.RawMessage) bool {
+	order := func(x, y json.RawMessage) int { return bytes.Compare(x, y) }
+	return slices.EqualFunc(slices.SortedFunc(slices.Values(a), order), slices.SortedFunc(slices.Values(b), order), sameBytes)
 }

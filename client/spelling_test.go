@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -203,5 +205,101 @@ func TestUpdateDocRefusesToWriteBesideAConflictThatItsTypeRespells(t *testing.T)
 		stored := `{"road":1},"conflicts":[{"path":"` + path + `","values":[{"value":"a"},{"value":"b"}]}]`
 		wantSent(t, stored, change, ``, client.ErrUnseenConflict)
 		wantSent(t, stored, func(w *wagon) { w.Road = 2 }, `{"road":2}`, nil)
+	}
+}
+
+func TestUpdateDocChangesAValueThatItsTypeRespells(t *testing.T) {
+	type line struct {
+		Price float64 `json:",string"`
+		Paid  bool
+	}
+	wantSent(t, `{"Qty":"5"}`, func(o *struct{ Qty json.Number }) { o.Qty = "15" }, `{"Qty":15}`, nil)
+	wantSent(t, `{"Lines":[{"Price":"12.50","Paid":false}]}`, func(o *struct{ Lines []line }) { o.Lines[0].Paid = true },
+		`{"Lines":[{"Price":"12.5","Paid":true}]}`, nil)
+}
+
+func TestUpdateDocTellsAMapsKeyFromAConflictInAnotherCase(t *testing.T) {
+	type yard struct{ Bays map[string]string }
+	const stored = `{"Bays":{"a":"taken"}},"conflicts":[{"path":"/Bays/A","values":[{"value":"shut"},{"value":"open"}]}]`
+	wantSent(t, stored, func(y *yard) { y.Bays["a"] = "free" }, `{"Bays":{"a":"free"}}`, nil)
+	wantSent(t, stored, func(y *yard) { y.Bays["A"] = "free" }, ``, client.ErrUnseenConflict)
+}
+
+// A bogie has two axles, unless it says otherwise.
+type bogie struct {
+	Axles int
+	Note  string
+}
+
+func (b *bogie) UnmarshalJSON(text []byte) error {
+	type plain bogie
+	b.Axles = 2
+	return json.Unmarshal(text, (*plain)(b))
+}
+
+func updated[T any](stored string, change func(*T)) (string, error) {
+	return sends(`{"siblings":[{"value":`+strconv.Quote(stored)+`}]}`, func(depot *client.Client) error {
+		_, err := client.Update(context.Background(), depot, "k", func(a, _ T) T { return a }, func(value *T) error { change(value); return nil })
+		return err
+	})
+}
+
+func TestUpdatePairsNoNumberWithAnUndeclaredOne(t *testing.T) {
+	if got, err := updated(`{"Note":"a","height":2.8}`, func(b *bogie) { b.Note += "b" }); got != `{"Axles":2,"Note":"ab"}` || err != nil {
+		t.Errorf("beside a default it sent %s, and returned %v", got, err)
+	}
+	if got, err := updated(`{"Metres":16777217,"serviced":16777216}`, func(*struct{ Metres float32 }) {}); !errors.Is(err, client.ErrUnseenField) {
+		t.Errorf("of a rounded number it sent %s, and returned %v", got, err)
+	}
+}
+
+// A seal reads only an object with an ID.
+type seal struct{ ID string }
+
+func (s *seal) UnmarshalJSON(text []byte) error {
+	if err := json.Unmarshal(text, (*fitting)(s)); err != nil || s.ID != "" {
+		return err
+	}
+	return errors.New("no ID")
+}
+
+func TestUpdateDocDropsNoUndeclaredFieldOfAClearedStructThatValidates(t *testing.T) {
+	type van struct {
+		Door  seal            `json:"door,omitzero"`
+		Hatch *seal           `json:",omitempty"`
+		Spare map[string]seal `json:",omitempty"`
+	}
+	const one = `{"ID":"a","by":"jo"}`
+	wantSent(t, `{"door":`+one+`}`, func(v *van) { v.Door = seal{} }, ``, client.ErrUnseenField)
+	wantSent(t, `{"door":{"ID":"a"}}`, func(v *van) { v.Door = seal{} }, `{"door":null}`, nil)
+	wantSent(t, `{"Hatch":`+one+`}`, func(v *van) { v.Hatch = nil }, `{"Hatch":null}`, nil)
+	wantSent(t, `{"Spare":{"a":`+one+`,"b":{"ID":"b"}}}`, func(v *van) { delete(v.Spare, "a") }, `{"Spare":{"a":null}}`, nil)
+	wantSent(t, `{"7":{"door":`+one+`}}`, func(v *map[string]*van) { (*v)["7"].Door = seal{} }, ``, client.ErrUnseenField)
+}
+
+// A meteredWagon is a checkedWagon that counts the bytes that it reads.
+type meteredWagon fussyWagon
+
+var meteredBytes int
+
+func (w *meteredWagon) UnmarshalJSON(text []byte) error {
+	meteredBytes += len(text)
+	return (*checkedWagon)(w).UnmarshalJSON(text)
+}
+
+func TestUpdateDocTriesEachEntryWithoutTheOthers(t *testing.T) {
+	fitted := map[int]any{}
+	for i := range 200 {
+		fitted[i] = map[string]string{"ID": "old", "by": "jo"}
+	}
+	stored, _ := json.Marshal(map[string]any{"Name": "7", "At": []int{1, 2}, "Fitted": fitted})
+	meteredBytes = 0
+	_, err := patchSent(string(stored), func(w *meteredWagon) {
+		for name := range w.Fitted {
+			w.Fitted[name] = fitting{"new" + name}
+		}
+	})
+	if err != nil || meteredBytes > 50*len(stored) {
+		t.Errorf("the type read %d bytes for a document of %d, and the error was %v", meteredBytes, len(stored), err)
 	}
 }

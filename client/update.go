@@ -6,12 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
-	"math/big"
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"unicode/utf8"
 )
 
@@ -86,52 +83,34 @@ func Update[T any](ctx context.Context, c *Client, key string, merge func(a, b T
 	return value, err
 }
 
-// keepsRounded reports whether a stored value has a number that is shown rounded, and is so in what would be written.
-// A type may move its numbers about, so they are matched by value and not by place.
+// keepsRounded reports whether a stored value has a number that is shown as another, which is then in what would be written.
 func keepsRounded(stored, shown json.RawMessage, written []byte) bool {
-	had, shows := numbersIn(stored), numbersIn(shown)
-	var lost []float64
-	for value, texts := range had {
-		if len(texts) > len(shows[value]) {
-			n, _ := strconv.ParseFloat(texts[0], 64) // a vast one is infinite
-			lost = append(lost, n)
+	if isNumber(stored) {
+		return hides(stored, shown) && hasNumber(written, shown)
+	}
+	storedMembers, shownMembers, shownElements := members(stored), members(shown), elements(shown)
+	for name, member := range storedMembers {
+		if shownMembers[name] == nil {
+			if n, err := strconv.Atoi(name); err == nil && storedMembers[strconv.Itoa(n)] == nil { // a map may show "09" as "9"
+				name = strconv.Itoa(n)
+			} else {
+				name = otherCase(name, shownMembers, storedMembers)
+			}
+		}
+		if keepsRounded(member, shownMembers[name], written) {
+			return true
 		}
 	}
-	slices.Sort(lost)
-	for value, texts := range shows {
-		if len(texts) <= len(had[value]) {
-			continue
-		}
-		n, _ := strconv.ParseFloat(texts[0], 64)
-		i, _ := slices.BinarySearch(lost, n)
-		rounded := slices.ContainsFunc(lost[max(i-1, 0):min(i+1, len(lost))], func(exact float64) bool { return roundsTo(exact, n, texts[0]) })
-		if rounded && slices.ContainsFunc(texts, func(text string) bool { return hasNumber(written, []byte(text)) }) {
+	storedElements := elements(stored)
+	if sameInAnyOrder(storedElements, shownElements) {
+		return false
+	}
+	for i, element := range storedElements {
+		if i < len(shownElements) && keepsRounded(element, shownElements[i], written) {
 			return true
 		}
 	}
 	return false
-}
-
-// numbersIn returns the spellings of the numbers in some JSON, less their signs, by their exact values.
-func numbersIn(text []byte) map[string][]string {
-	numbers := map[string][]string{}
-	for _, spelled := range unsignedNumber.FindAllString(string(textOrIncrement.ReplaceAll(text, nil)), -1) {
-		value := spelled
-		if exact, ok := new(big.Rat).SetString(spelled); ok { // unless its exponent is vast
-			value = exact.RatString()
-		}
-		numbers[value] = append(numbers[value], spelled)
-	}
-	return numbers
-}
-
-// roundsTo reports whether a number may become another, which is spelled so, in a float32 or by losing decimals.
-// A zero is more likely a field that was not stored.
-func roundsTo(exact, n float64, spelled string) bool {
-	const float32Error = 1.2e-7
-	_, decimals, _ := strings.Cut(spelled, ".")
-	apart := math.Abs(exact - n)
-	return apart <= n*float32Error || n != 0 && apart < math.Pow10(-len(decimals))*(1-float32Error)
 }
 
 // hasNumber reports whether some JSON has a number's digits, other than inside a longer number.

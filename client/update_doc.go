@@ -14,7 +14,7 @@ var (
 	// ErrUnseenConflict says that it would have overwritten a field whose
 	// conflicting values the caller was not shown. [Conflict.Patch] resolves one.
 	ErrUnseenConflict = errors.New("the field has conflicting values")
-	// ErrUnseenField says that it would have lost a field that the type does not declare, a number that it rounds, or a string that it changes.
+	// ErrUnseenField says that it would have lost a field that the type does not declare, or a number that it rounds.
 	// It also says that the type cannot tell a missing value from a zero.
 	// A field whose stored name differs only in case from the type's is not declared either.
 	ErrUnseenField = errors.New("the change would lose a part of the value that its type does not hold")
@@ -98,7 +98,8 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 			return nil, fmt.Errorf("the type %T cannot read what it writes of %s", value, doc.Key)
 		}
 	}
-	d := differ{whole: whole, changes: appendChanges(nil, whole), conflicts: doc.Conflicts, recode: recode[T]}
+	d := differ{whole: whole, changes: appendChanges(nil, whole), conflicts: doc.Conflicts, recode: recode[T],
+		declared: reflect.TypeFor[T](), outline: outline(whole.stored)}
 	changed, err := d.diff(whole)
 	if err != nil {
 		return nil, err

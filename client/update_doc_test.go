@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"depotledger.example/depot/client"
 )
@@ -302,50 +301,5 @@ func TestUpdateDocSeesAMoveIntoAListThatHasItsLike(t *testing.T) {
 func TestUpdateDocTakesNoObjectForItsOwnCopy(t *testing.T) {
 	if got, err := patchSent(`{"id":9007199254740993}`, func(doc *map[string]any) { (*doc)["gone"] = nil }); got != "" || err != nil {
 		t.Errorf("sent %s, and returned %v", got, err)
-	}
-}
-
-// A grade reads any word that it does not know as "other".
-type grade string
-
-func (g *grade) UnmarshalText(text []byte) error {
-	if *g = "other"; string(text) == "fit" {
-		*g = "fit"
-	}
-	return nil
-}
-
-func TestUpdateDocWritesBackNoStringThatItsTypeHasChanged(t *testing.T) {
-	type check struct {
-		By    string    `json:"by"`
-		Grade grade     `json:"grade"`
-		At    time.Time `json:"at"`
-	}
-	type wagon struct {
-		Checks []check `json:"checks"`
-		Grades []grade `json:"grades"`
-		Grade  grade   `json:"grade"`
-		Last   *check  `json:"last"`
-	}
-	const (
-		unknown   = `{"by":"jo","grade":"cracked","at":"2027-01-09T10:00:00Z"}`
-		respelled = `{"by":"\u006bim","grade":"fit","at":"2027-01-09T10:00:00.000+00:00"}`
-		stored    = `{"checks":[` + unknown + `,` + respelled + `],"grades":["worn"],"grade":"bent"}`
-		zero      = `{"at":"0001-01-01T00:00:00Z","by":"","grade":""}`
-	)
-	for name, c := range map[string]struct {
-		change func(*wagon)
-		sends  string // nothing, if it is refused
-	}{
-		"its element is edited":     {change: func(w *wagon) { w.Checks[0].By = "al" }},
-		"its element is moved":      {change: func(w *wagon) { w.Last, w.Checks = &w.Checks[0], w.Checks[1:] }},
-		"its element is removed":    {func(w *wagon) { w.Checks = w.Checks[1:] }, `{"checks":[` + respelled + `]}`},
-		"an element is replaced":    {func(w *wagon) { w.Grades[0] = "fit" }, `{"grades":["fit"]}`},
-		"a field is replaced":       {func(w *wagon) { w.Grade, w.Last = "fit", &check{} }, `{"grade":"fit","last":` + zero + `}`},
-		"only the spelling differs": {func(w *wagon) { w.Checks[1].By = "al" }, `{"checks":[` + unknown + `,{"by":"al","grade":"fit","at":"2027-01-09T10:00:00Z"}]}`},
-	} {
-		if got, err := patchSent(stored, c.change); got != c.sends || errors.Is(err, client.ErrUnseenField) != (c.sends == "") {
-			t.Errorf("%s: sent %s, and returned %v; want %s", name, got, err, c.sends)
-		}
 	}
 }

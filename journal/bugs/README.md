@@ -102,7 +102,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clerk2: Any bad request dropped the check of a file's increments](bug-clerk2-any-bad-request-dropped-the-check.md) | 2027-01-09 | Fixed |
 | [Clerk3: A joined CSV whose second header had other columns was misread](bug-clerk3-a-second-header-with-other-columns.md) | 2027-01-09 | Fixed |
 | [Clerk4: A sync after concurrent changes prolonged a withdrawn key](bug-clerk4-a-sync-prolonged-a-withdrawn-key.md) | 2027-01-09 | Fixed |
-| [Clerk5: Go's UpdateDoc wrote back a string that its type had changed](bug-clerk5-a-changed-string-was-written-back.md) | 2027-01-09 | Fixed |
+| [Clerk5: Go's UpdateDoc writes back a string that its type has changed](bug-clerk5-a-changed-string-was-written-back.md) | 2027-01-09 | Open |
 | [Clerk6: The runbook's line revoked nothing if two tokens had the name](bug-clerk6-two-tokens-of-one-name.md) | 2027-01-09 | Fixed |
 | [Client1: A proxy's error page made a saved write look unmade](bug-client1-a-proxys-error-page.md) | 2027-01-09 | Fixed |
 | [Client10: Import refused three sound CSVs with false causes](bug-client10-sound-csvs-refused.md) | 2027-01-09 | Fixed |
@@ -705,7 +705,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal3: A tablet dropped its spares as it met a restored member](bug-signal3-a-tablet-expires-its-spares-by-its-clock.md) | 2027-01-09 | Fixed |
 | [Signal4: A tab of release 2.0 made a shared store's spares useless or wrong](bug-signal4-a-tab-of-2-0-shares-the-store.md) | 2027-01-09 | Fixed |
 | [Signal5: Go's UpdateDoc changed the wrong value if its type needed a field](bug-signal5-updatedoc-and-a-type-that-validates.md) | 2027-01-09 | Fixed |
-| [Signal6: Go's UpdateDoc took a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Fixed |
+| [Signal5b: Go's UpdateDoc dropped the undeclared fields of a cleared struct that validates](bug-signal5b-a-cleared-struct-lost-its-undeclared-fields.md) | 2027-01-09 | Fixed |
+| [Signal6: Go's UpdateDoc takes a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Open |
+| [Signal6b: Go's updates miss a rounded number under a key that their type respells](bug-signal6b-a-rounded-number-under-a-respelled-key.md) | 2027-01-09 | Open |
 | [Signal7: Go's UpdateDoc panicked on a sound tuple](bug-signal7-a-trial-panicked-the-type.md) | 2027-01-09 | Fixed |
 | [Signal8: A revoked token could end an old disk's wait once that had any link](bug-signal8-a-link-ended-the-doubt-of-tokens.md) | 2027-01-09 | Fixed |
 | [Signal9: An edge's delete removed fields that a partial read never showed](bug-signal9-a-delete-takes-a-thinned-patch-whole.md) | 2027-01-09 | Fixed |
@@ -775,8 +777,15 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
 | [Thaw1: An edit that replaced a write of one life removes the other life's](bug-thaw1-removal-meets-the-other-life.md) | 2027-01-09 | Open |
 | [Thaw2: A member with an old disk listed its edges for a revoked token](bug-thaw2-revoked-token-lists-edges.md) | 2027-01-09 | Fixed |
+| [Ticket1: Go's UpdateDoc refused to change a quoted 5 to 15](bug-ticket1-a-quoted-number-could-not-be-changed.md) | 2027-01-09 | Fixed |
 | [Ticket10: A CSV's count is doubled at a member that is behind on a slow line](bug-ticket10-import-behind-a-slow-line.md) | 2027-01-09 | Open |
 | [Ticket11: The runbook's line revoked the operator's token, and left the leaked one](bug-ticket11-the-operators-token-went-first.md) | 2027-01-10 | Fixed |
+| [Ticket2: A conflict in a map's key `A` made Go's UpdateDoc refuse a change to `a`](bug-ticket2-a-conflict-blocked-a-key-in-another-case.md) | 2027-01-09 | Fixed |
+| [Ticket3: Go's Update took a default for a rounded number](bug-ticket3-a-default-was-taken-for-a-rounded-number.md) | 2027-01-09 | Fixed |
+| [Ticket4: Go's Update stored a rounded number beside an undeclared one](bug-ticket4-an-undeclared-number-hid-a-rounded-one.md) | 2027-01-09 | Fixed |
+| [Ticket5: Go's UpdateDoc took quadratic time if its type needed a field](bug-ticket5-trials-took-quadratic-time.md) | 2027-01-09 | Fixed |
+| [Ticket5b: Go's UpdateDoc takes quadratic time if its type needs a long field](bug-ticket5b-a-type-that-needs-a-long-field.md) | 2027-01-09 | Open |
+| [Ticket6: Go's UpdateDoc refused to edit an element with a respelled string](bug-ticket6-an-element-with-a-quoted-price-could-not-be-edited.md) | 2027-01-09 | Fixed |
 | [Ticket7: A sound row passed for a second header](bug-ticket7-a-sound-row-passed-for-a-header.md) | 2027-01-10 | Fixed |
 | [Ticket8: A second header with a year was read as a row](bug-ticket8-a-header-with-a-year.md) | 2027-01-10 | Fixed |
 | [Ticket9: The runbook's line revoked the token of another name](bug-ticket9-another-name-was-revoked.md) | 2027-01-10 | Fixed |

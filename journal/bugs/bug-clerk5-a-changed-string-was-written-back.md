@@ -1,13 +1,11 @@
-# Clerk5: Go's UpdateDoc wrote back a string that its type had changed
+# Clerk5: Go's UpdateDoc writes back a string that its type has changed
 
-2027-01-09. Fixed. A lead of a tester's, a model, reproduced by the model that fixed it.
+2027-01-09. Open. A lead of a tester's, a model, reproduced by another.
 
-**How it showed.** In a test. A type read the unknown grade `cracked` as `other`. An edit of another field of that array's element stored `other`, with no error. So did a move of the element.
+**How it shows.** In a test. A type reads the unknown grade `cracked` as `other`. An edit of another field of that array's element stores `other`, with no error. So does a move of the element.
 
-**Cause.** `hides` compared fields, elements and numbers, but no strings.
+**Cause.** `hides` compares fields, elements and numbers, but no strings.
 
-**Fix.** It compares strings too. Two spellings of one time in one zone are equal, since JavaScript and Go spell most times differently.
+**What failed.** Comparing strings too. A respelling cannot be told from a loss, so that refused ordinary programs ([Ticket1](bug-ticket1-a-quoted-number-could-not-be-changed.md), [Ticket6](bug-ticket6-an-element-with-a-quoted-price-could-not-be-edited.md)), and was undone.
 
-**Test.** `TestUpdateDocWritesBackNoStringThatItsTypeHasChanged`.
-
-**Cost.** Other respellings cannot be told from a loss. So an element whose ID the type turns to lower case is refused with `ErrUnseenField`, and needs `Patch`.
+**Test.** `TestGoWritesBackNoStringThatItsTypeHasChanged`.

@@ -1,0 +1,130 @@
+package clients_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
+)
+
+// goPatch returns the patch that Go's UpdateDoc sends for a change to a document.
+func goPatch[T any](t *testing.T, stored string, change func(*T)) (string, error) {
+	var patch []byte
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Depot-Session", "s")
+		fmt.Fprintf(w, `{"context":"seen","doc":%s}`, stored)
+	})
+	mux.HandleFunc("PATCH /", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Depot-Session", "s")
+		patch, _ = io.ReadAll(r.Body)
+		fmt.Fprint(w, "{}")
+	})
+	server := httptest.NewServer(mux)
+	depot, err := client.New(server.URL, client.Options{})
+	if err == nil {
+		_, err = client.UpdateDoc(t.Context(), depot, "k", func(value *T) error { change(value); return nil })
+	}
+	server.Close()
+	return string(patch), err
+}
+
+// A fitness reads any word but "fit" as "other".
+type fitness string
+
+func (f *fitness) UnmarshalText(text []byte) error {
+	if *f = "other"; string(text) == "fit" {
+		*f = "fit"
+	}
+	return nil
+}
+
+func TestGoWritesBackNoStringThatItsTypeHasChanged(t *testing.T) {
+	bugtest.ExpectFailure(t, "Clerk5", `it sent .*"other"`, func(t *testing.T) {
+		type wagon struct {
+			Checks []struct {
+				By    string
+				Grade fitness
+			}
+		}
+		sent, err := goPatch(t, `{"Checks":[{"By":"jo","Grade":"cracked"}]}`, func(w *wagon) { w.Checks[0].By = "al" })
+		if !errors.Is(err, client.ErrUnseenField) && !strings.Contains(sent, "cracked") {
+			t.Errorf("it sent %s, and returned %v", sent, err)
+		}
+	})
+}
+
+func TestGoCopiesNoRoundedNumberFromAKeyThatItsTypeRespells(t *testing.T) {
+	bugtest.ExpectFailure(t, "Signal6b", `it sent .*9007199254740992`, func(t *testing.T) {
+		type yard struct{ Km map[fitness]float64 }
+		sent, err := goPatch(t, `{"Km":{"worn":9007199254740993}}`, func(y *yard) { y.Km["fit"] = y.Km["other"] })
+		if !errors.Is(err, client.ErrUnseenField) {
+			t.Errorf("it sent %s, and returned %v", sent, err)
+		}
+	})
+}
+
+type numberedRoad struct{ N int }
+
+// sortedRoads are written in the order of their numbers.
+type sortedRoads []numberedRoad
+
+func (s sortedRoads) MarshalJSON() ([]byte, error) {
+	return json.Marshal(slices.SortedFunc(slices.Values(s), func(a, b numberedRoad) int { return a.N - b.N }))
+}
+
+func TestGoTakesNoNumberOfASortedArrayForARoundedOne(t *testing.T) {
+	bugtest.ExpectFailure(t, "Signal6", `would be stored rounded`, func(t *testing.T) {
+		type yard struct {
+			Roads sortedRoads
+			Free  int
+		}
+		if _, err := goPatch(t, `{"Roads":[{"N":3,"by":"jo"},{"N":2}],"Free":7}`, func(y *yard) { y.Free = 2 }); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A partsList needs its part 0, and counts the bytes that it reads.
+type partsList struct{ Parts map[int]struct{ Qty int } }
+
+var partsListBytes int
+
+func (p *partsList) UnmarshalJSON(text []byte) error {
+	type plain partsList
+	partsListBytes += len(text)
+	err := json.Unmarshal(text, (*plain)(p))
+	if _, has := p.Parts[0]; !has {
+		return errors.New("no part 0")
+	}
+	return err
+}
+
+func TestGoTriesEachEntryWithoutAllTheOthersThoughItsTypeNeedsOne(t *testing.T) {
+	bugtest.ExpectFailure(t, "Ticket5b", `read the document \d+ times`, func(t *testing.T) {
+		parts := map[int]any{}
+		for i := range 100 {
+			parts[i] = map[string]any{"Qty": 10 * i, "bin": "b"}
+		}
+		stored, _ := json.Marshal(map[string]any{"Parts": parts})
+		_, err := goPatch(t, string(stored), func(p *partsList) {
+			for i, part := range p.Parts {
+				part.Qty++
+				p.Parts[i] = part
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		} else if times := partsListBytes / len(stored); times > 50 {
+			t.Errorf("the type read the document %d times", times)
+		}
+	})
+}
