@@ -34,6 +34,6 @@ Another model, which wrote none of them, tried to refute these. It built none of
 | [Oath2](bugs/bug-oath2-a-limited-read-covers-what-others-replaced.md) | Sound only at a member that lacks a shown version. One that has them all needs nothing of the header, and that is the case in the bug's own scene. |
 | [Tally1](bugs/bug-tally1-a-write-in-doubt-shows-beside-its-replacement.md) | Sound only if no later write proves the one in doubt, and the recorded run had such a write. For the rest, a refusal of those keys would end with the operator's decision. |
 | [Resumed7](bugs/bug-resumed7-restored-member-takes-a-revoked-token.md) | The two histories are alike, but there is a cure: refuse older tokens until the first link. A command's own token still gets the status. Leaving it out is a choice. |
-| [Seed2b](bugs/bug-seed2b-refill-after-a-forced-removal.md) | Sound in that the disk must not link as it is. Its entry names a cure that has not been built. |
+| Seed2b, which is now part of [Seed2](bugs/bug-seed2-refill-before-a-forced-removal.md) | Sound in that the disk must not link as it is. Its entry names a cure that has not been built. |
 
 So each of the nine still has a fix to try, for all of it or a part.

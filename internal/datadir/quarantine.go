@@ -50,7 +50,7 @@ func (f *Folder) quarantine(damage error) error {
 			why = nodestate.DamagedLog
 		}
 		s.Stale, s.LogHeld, s.Used, s.Refill = why, nil, false, s.Refill || refill
-		s.Clear, s.WaitingSince = replicaFolders(s.Refill), 0 // it may now forget what it has learned during a wait
+		s.Clear = replicaFolders(s.Refill)
 	})
 	if f.readOnly { // a later start finds the same damage
 		return nil

@@ -168,7 +168,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	attempt := members.Attempt(m.ID)
 	switch edits, drained := members.Drained(m.ID); {
 	case force:
-		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID, Who: &m, At: n.opts.WallClock().UnixMilli()})
+		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID, Who: &m})
 	case members.Removed(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})
 	case drained && len(delivered(r).Lacking(edits)) == 0 && len(n.Damaged()) == 0: // it may have the only good copy

@@ -131,7 +131,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer:  dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}, issued: map[causal.MemberID]bool{}},
-		hearsay: hearsay{forced: lately{}, tainted: lately{}, later: map[causal.MemberID]bool{}},
+		hearsay: hearsay{forced: lately{}, tainted: lately{}},
 		trust:   trust{blank: len(opts.Replica.Clock()) == 0},
 		rounds:  lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}

@@ -9,14 +9,10 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/nodestate"
-	"depotledger.example/depot/internal/replication/transport"
-	"depotledger.example/depot/internal/timegap"
 )
 
 // A stale disk may have forgotten a forced removal, and may reach the removed member first. It would then pass that member's
 // later edits to peers that have shut it out. So a link begins with introductions, and the stale disk hears of such removals before any edit crosses.
-//
-// A disk has not forgotten a removal that was made during its wait. Like any member that had yet to hear of that, it passes on what it has taken.
 //
 // The called end's introduction is in its first frame, whose content release 2.0 ignores. The caller's is a note
 // on its heads, and is sent only to an end that has said that it is stale.
@@ -34,21 +30,6 @@ const hearsayRounds = 60
 type introduction struct {
 	stale  bool
 	forced []causal.MemberID
-	ages   []removalAge // of those of them that are dated
-}
-
-// A removalAge is how long ago a member was removed by force. Unlike a date, it means the same to a peer whose clock is wrong.
-type removalAge struct {
-	id  causal.MemberID
-	age time.Duration
-}
-
-func (a removalAge) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(b, a.id), a.age)
-}
-
-func readRemovalAge(r *codec.Reader) removalAge {
-	return removalAge{causal.ReadMember(r), time.Duration(r.Uint())}
 }
 
 // encode returns nothing if there is nothing to say.
@@ -56,11 +37,7 @@ func (i introduction) encode() []byte {
 	if !i.stale && len(i.forced) == 0 {
 		return nil
 	}
-	b := codec.AppendList(codec.AppendBool(nil, i.stale), i.forced, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
-	if len(i.ages) == 0 {
-		return b
-	}
-	return codec.AppendList(b, i.ages, removalAge.append)
+	return codec.AppendList(codec.AppendBool(nil, i.stale), i.forced, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
 }
 
 func parseIntroduction(encoded []byte) (introduction, error) {
@@ -68,11 +45,7 @@ func parseIntroduction(encoded []byte) (introduction, error) {
 		return introduction{}, nil
 	}
 	r := codec.NewReader(encoded)
-	i := introduction{stale: r.Bool(), forced: codec.ReadList(r, 1, causal.ReadMember)}
-	if r.More() {
-		i.ages = codec.ReadList(r, 2, readRemovalAge)
-	}
-	return i, r.Done()
+	return introduction{r.Bool(), codec.ReadList(r, 1, causal.ReadMember)}, r.Done()
 }
 
 func (g *Gossip) introduction() introduction {
@@ -81,27 +54,14 @@ func (g *Gossip) introduction() introduction {
 		if members.Forced(m.ID) {
 			i.forced = append(i.forced, m.ID)
 		}
-		if at, known := members.ForcedAt(m.ID); known {
-			if age, known := g.since(at); known {
-				i.ages = append(i.ages, removalAge{m.ID, age})
-			}
-		}
 	}
 	return i
-}
-
-// since returns the time that has passed by the wall clock, unless that has plainly been set or reset meanwhile.
-func (g *Gossip) since(then time.Time) (_ time.Duration, known bool) {
-	now := g.WallClock()
-	return now.Sub(then), !now.Before(then) && timegap.Plausible(now) == timegap.Plausible(then)
 }
 
 // hearsay is what a stale disk has been told of forced removals. Gossip.mu guards it.
 type hearsay struct {
 	// forced has when each was last told of, and tainted when that member's edits last ended a link.
 	forced, tainted lately
-	// later has the members that were removed after this disk's wait began.
-	later map[causal.MemberID]bool
 }
 
 // lately is some members, each with the time at which something last held of it.
@@ -144,17 +104,6 @@ func (g *Gossip) hearForced(forced []causal.MemberID) {
 	}
 }
 
-// hearAges takes in the ages of some removals, which a peer worked out after a call began. It needs mu.
-func (g *Gossip) hearAges(ages []removalAge, called time.Time) {
-	began := g.NodeState.Get().WaitingSince
-	waited, known := g.since(time.Unix(began+1, 0)) // which was rounded down
-	for _, removal := range ages {
-		if began != 0 && known && removal.age < waited-time.Since(called) {
-			g.hearsay.later[removal.id] = true
-		}
-	}
-}
-
 // clearEdits is given a peer's edits that this disk lacks. Those of members that the peer has shut out are no thief's. It needs mu.
 func (g *Gossip) clearEdits(peer causal.MemberID, ahead causal.Clock) {
 	disk, l := g.NodeState.Get(), g.links[peer]
@@ -168,14 +117,13 @@ func (g *Gossip) clearEdits(peer causal.MemberID, ahead causal.Clock) {
 }
 
 // hearIntroduction returns why a link may not open, or nil. common is the clock that both ends have.
-func (g *Gossip) hearIntroduction(conn *transport.Conn, i introduction, common causal.Clock) error {
+func (g *Gossip) hearIntroduction(peer causal.MemberID, i introduction, common causal.Clock) error {
 	if g.NodeState.Get().Stale == "" {
 		return nil
 	}
-	if err := g.checkTaint(i, conn.Began(), common); err != nil {
+	if err := g.checkTaint(i, common); err != nil {
 		return err
 	}
-	peer := conn.Peer
 	if i.stale { // it may have met anybody
 		peer = nodestate.Anybody
 	}
@@ -187,14 +135,13 @@ func (g *Gossip) hearIntroduction(conn *transport.Conn, i introduction, common c
 }
 
 // checkTaint hangs up on some members, and returns errTainted if a peer lacks edits that this disk may have had from them.
-func (g *Gossip) checkTaint(i introduction, called time.Time, common causal.Clock) (err error) {
+func (g *Gossip) checkTaint(i introduction, common causal.Clock) (err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.unwarned(i) {
 		return errUnwarned
 	}
 	g.hearForced(i.forced)
-	g.hearAges(i.ages, called)
 	for conn := range g.conns {
 		if l := g.links[conn.Peer]; g.shunned(conn.Peer) || l != nil && g.unwarned(l.introduced) {
 			conn.Close()
@@ -204,7 +151,6 @@ func (g *Gossip) checkTaint(i introduction, called time.Time, common causal.Cloc
 	disk, clock := g.NodeState.Get(), g.Replica.Clock()
 	for _, id := range g.saidForced() {
 		switch {
-		case g.hearsay.later[id]:
 		case disk.HasMet(id) && len(clock.OfMember(id).Beyond(disk.BeforeMeeting).Beyond(common)) > 0:
 			g.hearsay.tainted[id], err = time.Now(), errTainted
 		case g.links[id] != nil || incoming != nil && incoming.Sender == id: // more may yet be delivered, until that has ended

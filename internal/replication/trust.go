@@ -211,7 +211,6 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	before := g.NodeState.Get()
 	if before.Stale == "" {
 		g.trust.excused, g.trust.vouched = nil, false
-		clear(g.hearsay.later)
 	} else if before.WaitingSince == 0 {
 		g.NodeState.Change(func(disk *nodestate.State) { disk.WaitingSince = g.WallClock().Unix() })
 	}

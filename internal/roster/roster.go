@@ -13,7 +13,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -57,8 +56,6 @@ type Fact struct {
 	Rank int `json:"rank,omitempty"`
 	// Who is the member that is Removed, for those whose identities were listed without it. Removals by release 1.x lack it.
 	Who *Member `json:"who,omitempty"`
-	// At is when an operator had a member Removed by force, in Unix milliseconds. Release 2.0 and a record that is written again from an identity lack it.
-	At int64 `json:"at,omitempty"`
 	// Attempt counts how often an operator had reopened the subject's removal. A Leaving with a
 	// higher one reopens it again: earlier drains, debts and unforced removals are then void.
 	Attempt uint64 `json:"attempt,omitempty"`
@@ -153,7 +150,6 @@ type Roster struct {
 type departure struct {
 	attempt                  uint64
 	leaving, removed, forced bool
-	forcedAt                 int64        // the earliest Fact.At
 	drained, owing           causal.Clock // nil until the member has named those edits
 }
 
@@ -214,7 +210,7 @@ func (r *Roster) learn(f Fact) {
 
 func (d departure) after(f Fact) departure {
 	if f.Attempt > d.attempt {
-		d = departure{attempt: f.Attempt, leaving: true, removed: d.forced, forced: d.forced, forcedAt: d.forcedAt}
+		d = departure{attempt: f.Attempt, leaving: true, removed: d.forced, forced: d.forced}
 	}
 	switch {
 	case f.Leaving != 0 || f.Stopped != 0:
@@ -225,9 +221,6 @@ func (d departure) after(f Fact) departure {
 		d.leaving, d.removed = true, true
 	case f.Removed != 0:
 		d.removed, d.forced = true, true
-		if f.At != 0 && (d.forcedAt == 0 || f.At < d.forcedAt) {
-			d.forcedAt = f.At
-		}
 	case f.Owing != 0:
 		d.owing = f.editsAnd(d.owing)
 	}
@@ -325,12 +318,6 @@ func (r *Roster) RemovesStranger(earlier *Roster) bool {
 
 // Forced reports whether the member is out for good, whatever edits it may hold.
 func (r *Roster) Forced(id causal.MemberID) bool { return r.departures[id].forced }
-
-// ForcedAt returns when the member was first removed by force, if a record says.
-func (r *Roster) ForcedAt(id causal.MemberID) (_ time.Time, known bool) {
-	at := r.departures[id].forcedAt
-	return time.UnixMilli(at), at != 0
-}
 
 // Attempt counts how often an operator has reopened the member's removal.
 func (r *Roster) Attempt(id causal.MemberID) uint64 { return r.departures[id].attempt }

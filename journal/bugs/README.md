@@ -330,6 +330,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks7: A branch that was renamed twice got its old name back](bug-forks7-renamed-back.md) | 2027-01-05 | Fixed |
 | [Forks8: Ordinary faults were taken for a resumed machine](bug-forks8-doubt-after-ordinary-faults.md) | 2027-01-05 | Fixed |
 | [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
+| [Gantry1: A wrong clock let a removed member's delete spread](bug-gantry1-wrong-clock-lets-a-thief-in.md) | 2027-01-09 | Fixed |
 | [Gantry2: The feed lacked the removal that a salvaged `$max` followed](bug-gantry2-salvaged-max-hides-a-removal.md) | 2027-01-09 | Fixed |
 | [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-09 | Open |
 | [Gantry4: A log that could not be removed raised `log_unreadable` for good](bug-gantry4-half-removed-log-seems-unreadable.md) | 2027-01-09 | Fixed |
@@ -664,8 +665,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Fixed |
 | [Salvage2: A value that was given up is not listed, though a folder can read it](bug-salvage2-given-up-value-is-not-listed.md) | 2027-01-08 | Fixed |
 | [Salvage3: A salvage copies all that is left in each folder's holes](bug-salvage3-remnants-are-copied.md) | 2027-01-09 | Fixed |
-| [Seed2: A disk that was refilled from a member stays apart after that member's forced removal](bug-seed2-refill-before-a-forced-removal.md) | 2027-01-09 | Fixed |
-| [Seed2b: A disk that is refilled from a member after its forced removal stays apart](bug-seed2b-refill-after-a-forced-removal.md) | 2027-01-09 | Open |
+| [Seed2: A disk that was refilled from a member stays apart after that member's forced removal](bug-seed2-refill-before-a-forced-removal.md) | 2027-01-09 | Open |
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [Shed1: A member that was removed unawares showed a deleted value](bug-shed1-removed-member-shows-a-deleted-value.md) | 2027-01-09 | Fixed |
 | [Shed10: A second salvage ignored its folder's bans](bug-shed10-second-salvage-ignores-bans.md) | 2027-01-09 | Fixed |

@@ -1,6 +1,6 @@
 # Seed2: A disk that was refilled from a member stays apart after that member's forced removal
 
-2027-01-09. Fixed. Found by the random schedules.
+2027-01-09. Open. Found by the random schedules.
 
 **How it showed.** `TestSchedulesOfAgingClusters` does not converge at seed 9146, against promise 4. While a was cut off, b lost its disk and d was put back to a copy. Both caught up from c, and waited for a.
 Then a removed c by force. When the cut healed, b and d said `copied_removed_member`, and refused a and each other.
@@ -8,14 +8,13 @@ Then a removed c by force. When the cut healed, b and d said `copied_removed_mem
 **Cause.** The fix of [Known17b](bug-known17b-a-restored-disk-copies-a-thief.md). A waiting disk refuses a peer that lacks edits which it took from a member that was removed by force (`checkTaint`), and only it could bring them.
 [Siding3](bug-siding3-advice-wiped-the-only-copy.md) made the advice safe, but the refusal still ends only by an operator.
 
-**Fix.** A disk cannot have forgotten a removal that was made after its wait began. It is then like any member that had yet to hear of it (W21), so it links. The record of a forced removal now has a time, and an introduction gives its age.
-The disk compares that with the age of its own wait, so a clock that is steadily wrong at the disk does no harm. If either age is unknown, or a clock has been set from a plainly wrong date, the disk stays apart as before.
+**Why it is open.** The members hold the same edits whether c wrote before its removal or after it, so to link here would also pass on a thief's edits.
 
-**Not chosen.** A peer could say whether this member had ever reported the removal. That needs no clock, but a restart loses the reports, and it lets a thief in by way of a member that was down at the removal and is restored later.
+**Tried, and undone.** 65b5d810 let a disk link if its wait began before the removal, since it cannot have forgotten that. Seed 9146 then passed 40 plays of 40. But only wall clocks give that order across a cut, and a wrong one let a thief's delete spread: [Gantry1](bug-gantry1-wrong-clock-lets-a-thief-in.md).
+It also left the refill that begins after the removal, which was listed as Seed2b.
 
-**Cost.** A few bytes for each forced removal in a link's first frames. A thief's edits pass a disk that was already waiting at the removal, as they pass a sound member that has not heard of it.
-They also pass one that overstates its wait: its clock stepped forward by more than the time from the removal to its start, or it was put back to an image from an earlier wait. A remover's clock that is ahead of the peer's has the same effect.
+**Not chosen.** A peer could say whether this member had ever reported the removal. That lets a thief in by way of a member that was down at the removal, and is restored later.
 
-**Tests.** `TestADiskThatWasRefilledFromAMemberBeforeItsForcedRemovalConverges`, and `TestADiskThatIsRestoredAfterAForcedRemovalPassesOnNothingWhateverItsClock` for the other side. Seed 9146 passed 40 plays of 40.
+**The likely cure** has the disk set its folder aside, refill and salvage that unasked, without the removed member's edits. It has not been built.
 
-**Still open.** [Seed2b](bug-seed2b-refill-after-a-forced-removal.md).
+**Test.** `TestADiskThatWasRefilledFromAMemberBeforeItsForcedRemovalConverges` is expected to fail.

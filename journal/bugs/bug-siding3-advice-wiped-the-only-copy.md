@@ -13,5 +13,3 @@
 **Cost.** After a cut and two lost disks, York answers 503 until the operator acts. Release 2.0 converged by itself.
 
 **Test.** `TestTheAdviceForADiskThatCopiedARemovedMemberLosesNothing`, and this bug's scene, which follows the advice that it is given.
-
-**Since** [Seed2](bug-seed2-refill-before-a-forced-removal.md), York links unasked if its wait began before the removal.

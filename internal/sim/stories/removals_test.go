@@ -295,11 +295,11 @@ func TestTheAdviceForADiskThatCopiedARemovedMemberLosesNothing(t *testing.T) {
 			gone.Put("late", "x", causal.Context{})
 			gone.Delete(wagon, gone.Get(wagon).Context)
 			c.Converge(a, gone)
-			c.Await("the removal", sim.ConvergeRounds, remove(c, b, gone, true))
 			a.Wipe()
 			a.Start()
 			c.Rounds(2 * sim.ConvergeRounds)
 			gone.PowerCut()
+			c.Await("the removal", sim.ConvergeRounds, remove(c, b, gone, true))
 			c.Heal()
 			c.Await("the refusal", 5*sim.ConvergeRounds, func() bool { return has(a, "copied_removed_member") })
 			for _, said := range a.Status().Conditions {
