@@ -629,6 +629,16 @@ func TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp(t *testing.T) {
 	y.want("the document whose receipt the tablet had", exists("heard"), false)
 }
 
+func TestATabletRemakesAWriteWhileItFollowsItsSecondParent(t *testing.T) {
+	t.Parallel()
+	y, tab, _ := tabletInDoubt(t)
+	y.toYork.setUp(false)
+	tab.run(`await eventually(async () => [await stated("parent"), await stated("connected")], ["leeds", true])`)
+	y.toYork.setUp(true)
+	tab.run(`await tablet.unblock({ remake: true }); await tablet.flush().catch(({ code }) => same(code, "set_aside"))`)
+	y.wantEverywhere(tab, "wagon/unheard", `{"fault":"doors"}`)
+}
+
 func TestATabletSetsAsideItsWriteInDoubtAndSendsTheNext(t *testing.T) {
 	t.Parallel()
 	y, tab, _ := tabletInDoubt(t)

@@ -7,6 +7,7 @@ import type { Database, Head, Stream, Transaction } from "./database.js";
 import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
 import { clockOf, nextOperations } from "./outbox.js";
 import { type Dot, spell } from "./record.js";
+import { refusal } from "./refusal.js";
 import { encodedBytes, encodePush, type Push } from "./requests.js";
 import { isSpare } from "./spares.js";
 import { isPending, madeThrough } from "./streams.js";
@@ -27,6 +28,8 @@ const pushEveryMs = 500;
 const retryMaxMs = 5000;
 /** If the view's receipt stands still for so long, the home may have lost what it said it had made. */
 const doubtAfterMs = 30_000;
+/** How long an unblocked operation is pushed again while its home waits, as it does to hear from the other members. */
+const unblockMs = 30_000;
 
 /** What this tab has learned of a stream. None of it needs to last. */
 interface Attempts {
@@ -112,10 +115,16 @@ export async function push(link: Link, request: Prepared, signal: AbortSignal, s
   }
 }
 
-/** Pushes an unblocked operation, once a plain push has shown which vouchers that needs. */
+/** Pushes an unblocked operation, once a plain push has shown which vouchers that needs. It outlasts a passing wait. */
 export async function pushUnblocked(db: Database, link: Link, request: Prepared, signal: AbortSignal): Promise<void> {
-  const { unshown } = await push(link, { ...request, unblock: false, remake: false }, signal);
-  await push(link, { ...request, vouchers: await db.read((tx) => vouchersFor(tx, unshown)) }, signal);
+  link.preferred = request.parent; // only through the view's parent may a home pass over the operations before it
+  for (const until = performance.now() + unblockMs; ; await sleep(pushEveryMs, signal)) {
+    const { unshown } = await push(link, { ...request, unblock: false, remake: false }, signal);
+    const vouchers = await db.read((tx) => vouchersFor(tx, unshown));
+    const { waiting, in_doubt: doubted } = await push(link, { ...request, vouchers }, signal);
+    if (!waiting || doubted) return;
+    if (performance.now() > until) throw refusal("syncing", waiting);
+  }
 }
 
 async function pushToAny(link: Link, request: Prepared, signal: AbortSignal, slowness: number): Promise<Pushed> {
