@@ -60,7 +60,7 @@ func (d differ) diff(f field) (any, error) {
 		// A type that omits an object with no declared fields does so by omitzero. Otherwise the caller has removed it: from a map, or by a nil pointer.
 		if shown, read := d.recodeAt(f.path, struct{}{}); read && shown == nil {
 			is = map[string]json.RawMessage{} // its declared fields were cleared, and the rest stay
-		} else if !read && isStructField(d.declared, f.path) { // the type could not read the rest alone
+		} else if isStructField(d.declared, f.path) { // the type could not read the rest alone, or would not read it as cleared
 			return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
 		}
 	}
@@ -279,6 +279,7 @@ func isStructField(t reflect.Type, path string) (isField bool) {
 			return false
 		}
 		fields := reflect.VisibleFields(t)
+		slices.SortStableFunc(fields, func(a, b reflect.StructField) int { return len(a.Index) - len(b.Index) }) // the shallowest has the name
 		i := slices.IndexFunc(fields, func(f reflect.StructField) bool {
 			tagged, _, _ := strings.Cut(f.Tag.Get("json"), ",")
 			return cmp.Or(tagged, f.Name) == pointerUnescaper.Replace(name)

@@ -278,6 +278,12 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks8: a disk that both fails its reads and turns read-only](bug-disks8-reads-fail-and-read-only.md) | 2027-01-05 | Fixed |
 | [Disks9: a member that had lost its roster acted as if it knew it](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
+| [Dusk1: An edge on an old image answers, though its other parent knows that it is old](bug-dusk1-an-old-edge-answers-though-a-parent-knows.md) | 2027-01-10 | Open |
+| [Dusk2: An edge on an old image repeats a retry if its other parent missed its first call](bug-dusk2-the-other-parent-is-asked-once.md) | 2027-01-10 | Open |
+| [Dusk3: Go's UpdateDoc dropped the undeclared fields of a cleared struct that shadows a field](bug-dusk3-a-shadowed-field-hid-a-struct.md) | 2027-01-10 | Fixed |
+| [Dusk4: Go's UpdateDoc dropped the undeclared fields of a cleared struct that has a default](bug-dusk4-a-default-hid-a-cleared-struct.md) | 2027-01-10 | Fixed |
+| [Dusk5: Go's Update stores a rounded number that its type reads from another name](bug-dusk5-a-number-under-a-former-name.md) | 2027-01-10 | Open |
+| [Dusk6: A sound row stops an import under a header that has a digit](bug-dusk6-a-sound-row-under-a-header-with-a-digit.md) | 2027-01-10 | Open |
 | [Edge1: A watch missed the delete of the edge's own write](bug-edge1-watch-misses-a-delete.md) | 2027-01-09 | Fixed |
 | [Edge10: One bad byte in an edge's log ended its sessions](bug-edge10-bad-byte-ends-sessions.md) | 2027-01-09 | Fixed |
 | [Edge11: The export of a running edge found damage that was not there](bug-edge11-export-finds-false-damage.md) | 2027-01-09 | Fixed |
@@ -772,6 +778,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tablet8: JavaScript stored {} for max(undefined) or inc(null)](bug-tablet8-an-operator-with-no-operand.md) | 2027-01-09 | Fixed |
 | [Tablet9: A save waited for a lost write that it did not replace](bug-tablet9-needless-wait.md) | 2027-01-09 | Fixed |
 | [Tally1: An edge shows a write in doubt beside its replacement](bug-tally1-a-write-in-doubt-shows-beside-its-replacement.md) | 2027-01-09 | Open |
+| [Tally2: A tablet's remake did nothing while it followed its second parent](bug-tally2-a-tablets-remake-did-nothing.md) | 2027-01-10 | Fixed |
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
