@@ -34,7 +34,8 @@ def main():
             time.sleep(1)
             watch = Client(quarry.url, quarry.token).watch("bay/")
             next(watch)
-            tool(["cp", "-a", quarry.data, "copy"], c.root)
+            with quarry.paused():
+                tool(["cp", "-a", quarry.data, "copy"], c.root)
             batch(quarry, [{"op": "put", "key": key, "value": "booked"} for key in ("bay/1", "bay/2")])
             taken = [next(watch) for _ in range(2 if CONTROL else 1)]
             mirror = {"bay/0"} | {event.record.key for event in taken}

@@ -42,12 +42,11 @@ def main():
             quarry.small_disk("400m" if CONTROL else "60m")
             quarry.fill()
             held = all(catches_up(york, quarry, cut) for cut in range(12))
-            store = os.path.join(quarry.data, "store")
             return bool(
                 held
             ), "the edge answers {} for York's last write, with {} MB in its store and {} MB free; it says {}".format(
                 quarry.get("wagon/rules-11")[0],
-                sum(f.stat().st_size for f in os.scandir(store)) >> 20,
+                sum(tables(quarry).values()) >> 20,
                 shutil.disk_usage(quarry.data).free >> 20,
                 quarry.conditions(),
             )

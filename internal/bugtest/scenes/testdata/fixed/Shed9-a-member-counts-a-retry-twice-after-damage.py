@@ -22,11 +22,12 @@ def main():
         york.patch("wagon/7", patch, headers)
         c.must(york.cli("backup", os.path.join(c.root, "flush.tar")))
         record = hashlib.sha256(b"exam").digest()[2:14]
-        copies = [(path, at) for path in tables(york) if (at := Path(path).read_bytes().find(record)) >= 0]
-        if len(copies) != 2:
-            raise Setup(f"{len(copies)} tables have the record")
-        for path, at in copies[CONTROL:]:
-            flip(path, at)
+        with york.paused():
+            copies = [(path, at) for path in tables(york) if (at := Path(path).read_bytes().find(record)) >= 0]
+            if len(copies) != 2:
+                raise Setup(f"{len(copies)} tables have the record")
+            for path, at in copies[CONTROL:]:
+                flip(path, at)
         c.must(york.cli("scrub"))
         conditions = list(york.conditions())
         code = york.write("PATCH", "wagon/7", json.dumps(patch), "docs", headers)[0]

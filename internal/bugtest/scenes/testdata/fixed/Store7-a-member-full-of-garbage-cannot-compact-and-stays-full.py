@@ -40,7 +40,7 @@ def main():
         held = wait(
             lambda: time.sleep(0.3) or values(york, "last") and york.write("PUT", "note", b"seen")[0] == 200, 70
         )  # a misfit is tried again after a minute
-        size = lambda: sum(map(os.path.getsize, tables(york))) // MB
+        size = lambda: sum(tables(york).values()) // MB
         told = "York has {} for Leeds's last record, a store of {} MB, and says {}".format(
             values(york, "last"), size(), sorted(york.conditions())
         )

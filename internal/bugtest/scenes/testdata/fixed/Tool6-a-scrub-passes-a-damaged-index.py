@@ -12,6 +12,8 @@ Cause: node/scrub/scrub.go, pass, reads only the store and the log's segments.
 BUG_CONTROL=1 flips the bit in a table of the store.
 """
 
+import glob
+
 from known_rig import *
 
 

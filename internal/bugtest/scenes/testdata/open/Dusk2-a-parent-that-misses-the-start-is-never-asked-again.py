@@ -11,7 +11,7 @@ BUG_CONTROL=1 has the line up from the start.
 """
 
 from edge_rig import Edge, context, values
-from rig import CONTROL, Cluster, json, os, run, shutil, signal, time, wait
+from rig import CONTROL, Cluster, json, os, run, shutil, time, wait
 
 
 def take_four(edge):
@@ -20,10 +20,8 @@ def take_four(edge):
 
 def image(edge):
     """Copies the folder as a disk image would: the marker keeps its inode."""
-    edge.proc.send_signal(signal.SIGSTOP)
-    time.sleep(0.2)
-    shutil.copytree(edge.data, edge.data + ".img", copy_function=lambda a, b: os.link(a, b) if "marker-" in a else shutil.copy2(a, b))
-    edge.proc.send_signal(signal.SIGCONT)
+    with edge.paused():
+        shutil.copytree(edge.data, edge.data + ".img", copy_function=lambda a, b: os.link(a, b) if "marker-" in a else shutil.copy2(a, b))
 
 
 def main():

@@ -179,11 +179,6 @@ def values(site, key):
         )
 
 
-def tables(site):
-    """The store's tables, the largest first."""
-    return sorted(glob.glob(os.path.join(site.data, "store", "*.sst")), key=os.path.getsize, reverse=True)
-
-
 def segments(site, stream="window"):
     return sorted(glob.glob(os.path.join(site.data, "log", stream, "*.log")))
 

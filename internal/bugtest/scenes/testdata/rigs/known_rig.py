@@ -1,7 +1,6 @@
 """Real edges for rig.py's cluster, each with a relay to each parent, and a few tools for damage."""
 
 import base64
-import glob
 from pathlib import Path
 
 from rig import *
@@ -147,11 +146,6 @@ def stock(site, prefix, count, size=200):
                 for i in range(first, min(count, first + 25))
             ],
         )
-
-
-def tables(site):
-    """The store's tables, the largest first."""
-    return sorted(glob.glob(os.path.join(site.data, "store", "*.sst")), key=os.path.getsize, reverse=True)
 
 
 def flip(path, offset):

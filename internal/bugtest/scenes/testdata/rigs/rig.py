@@ -1,5 +1,6 @@
 """Real members on loopback, with a relay in front of each peer port that can cut or slow a pair."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -44,6 +45,24 @@ def spawn(log, command, **options):
     """Starts a process that appends its standard error to a file."""
     with open(log, "a") as stderr:
         return subprocess.Popen(command, stderr=stderr, **options)
+
+
+def tables(site):
+    """Maps the paths of the store's tables to their sizes, the largest first. A running site removes tables as they are listed."""
+    sizes = {}
+    for path in Path(site.data, "store").glob("*.sst"):
+        with contextlib.suppress(FileNotFoundError):
+            sizes[str(path)] = path.stat().st_size
+    return dict(sorted(sizes.items(), key=lambda table: -table[1]))
+
+
+def claim_network():
+    """Returns the first three bytes of addresses that no other scene has, and the socket that keeps them."""
+    for _ in range(100):
+        net = f"127.{random.randrange(100, 250)}.{random.randrange(1, 255)}"
+        with contextlib.suppress(OSError):
+            return net, socket.create_server((net + ".254", 7400))
+    raise Setup("no addresses are free")
 
 
 class Member:
@@ -133,6 +152,17 @@ class Member:
     def kill(self):
         self.stop(signal.SIGKILL)
 
+    @contextlib.contextmanager
+    def paused(self):
+        """Holds every thread still, so that no file comes or goes while the folder is read."""
+        self.proc.send_signal(signal.SIGSTOP)
+        try:
+            threads = Path(f"/proc/{self.proc.pid}/task")
+            wait(lambda: all(") T " in t.read_text() for t in threads.glob("*/stat")), 30, self.name + " to pause")
+            yield
+        finally:
+            self.proc.send_signal(signal.SIGCONT)
+
     def lose_disk(self):
         self.kill()
         shutil.rmtree(self.data)
@@ -214,10 +244,7 @@ class Member:
 class Cluster:
     def __init__(self, names, flags=("--gossip-interval", "200ms"), program=DEPOT):
         self.root, self.flags, self.program = tempfile.mkdtemp(), flags, program
-        self.net, self.count = (
-            f"127.{random.randrange(100, 250)}.{random.randrange(1, 255)}",
-            random.randrange(100),
-        )
+        (self.net, self.claim), self.count = claim_network(), random.randrange(100)
         self.hollin = os.path.join(self.root, "hollin")
         self.cuts, self.rates, self.sockets = set(), {}, []
         self.members = [Member(self, name) for name in names]
