@@ -80,8 +80,8 @@ type Options struct {
 type Simulated struct {
 	// Resumed is the origin to go on with, as after a snapshot of memory.
 	Resumed causal.Origin
-	// OnUnasked is told of each edit about origins that the member makes, before anything can show its dot.
-	OnUnasked func(causal.Dot)
+	// OnReserved is told of each batch of reserved keys that the member makes among its clients' writes, before anything can show its dots.
+	OnReserved func(*causal.Batch)
 	// GoneMax is store.Options.GoneMax. One gives most records a floor.
 	GoneMax int
 	// TickRounds, unless it is zero, is the rounds between two ticks. A baseline then comes as often, if it gains anything.

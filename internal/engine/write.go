@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -127,8 +126,8 @@ func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, makeNote fun
 	if err := w.checkSealed(); err != nil {
 		return 0, err
 	}
-	if eng.opts.OnUnasked != nil && strings.HasPrefix(batch.Edits[0].Key, causal.OriginPrefix) {
-		eng.opts.OnUnasked(batch.First)
+	if eng.opts.OnReserved != nil && roster.Reserved(batch.Edits[0].Key) {
+		eng.opts.OnReserved(&batch)
 	}
 	g := eng.newGroup()
 	g.add(&batch, encoded, note)

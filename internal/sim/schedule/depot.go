@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/sim/oracle"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -44,7 +45,7 @@ type depot struct {
 	acked   causal.Clock
 	pinned  pinned
 	writing bool
-	awaited *expected // the write in flight
+	awaited *oracle.Batch // the write in flight, which has been given the next dots
 	retries []*write
 	// mayRefuse are the keys that a state delta has had cause to make holes of here.
 	mayRefuse []store.Range

@@ -12,6 +12,13 @@ func TestSchedulesWithFloors(t *testing.T) {
 	playMany(t, schedule.WithFloors(schedule.Interrupting), (*schedules+1)/2, append(floorPaths, schedule.StateDelta, schedule.FullResync)...)
 }
 
+// In this seed the first member may record who a removed founder was, while a client's retry is in flight there.
+func TestARemovedFoundersRecordIsNotTakenForARetry(t *testing.T) {
+	for range 8 {
+		play(t, "TestSchedulesWithFloors", schedule.WithFloors(schedule.Interrupting)(108))
+	}
+}
+
 func TestSchedulesOfDocumentsWithFloors(t *testing.T) {
 	playMany(t, schedule.WithFloors(schedule.Documents), (*schedules+3)/4, append(floorPaths, schedule.ExactDocument)...)
 }

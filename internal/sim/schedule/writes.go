@@ -1,11 +1,9 @@
 package schedule
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -20,12 +18,6 @@ import (
 type write struct {
 	replica.Request
 	made *oracle.Batch // by the last attempt that made anything
-}
-
-// An expected batch has been given the next dots of a replica, which has yet to answer.
-type expected struct {
-	*oracle.Batch
-	at *replica.Replica
 }
 
 // startWrite sends one write at a time to each member, so that its dots are
@@ -50,7 +42,7 @@ func (p *play) startWrite(v visit) {
 		p.fail("write at %s: %v", v, err)
 		return
 	}
-	v.awaited = &expected{batch, v.node.Replica()}
+	v.awaited = batch
 	p.calls.Go(func() { p.write(v, w, batch) })
 }
 
@@ -169,7 +161,7 @@ func (p *play) lacksStable(v visit, w *write) bool {
 func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	after, unknown := v.node.Replica().Clock(), errors.Is(err, replica.ErrOutcomeUnknown)
 	next := batch.First
-	for after.Covers(next) && (p.WasUnasked(next) || v.dismissed && ofRoster(v.node.Replica(), next)) {
+	for after.Covers(next) && p.ReservedKey(next) != "" {
 		next.Counter++
 	}
 	made := after.Covers(next)
@@ -195,58 +187,32 @@ func (p *play) noteOutcome(v visit, w *write, batch *oracle.Batch, err error) {
 	}
 }
 
-// noteDisplaced must come before a read is judged. If a leaving member's
-// roster record has taken the first dot of a write in flight, that write can only
+// noteDisplaced must come before a read is judged. If a record of a member's
+// drain has taken the first dot of a write in flight, that write can only
 // be refused, or be a retry. Were it made after all, nobody may show it.
 func (p *play) noteDisplaced() {
 	for _, d := range p.depots {
-		e := d.awaited
-		if e == nil {
+		if d.awaited == nil {
 			continue
 		}
-		if p.postpone(e); d.dismissed && ofRoster(e.at, e.First) {
-			p.oracle.Withdraw(e.Batch)
+		if p.postpone(d.awaited); p.ofDrain(d.awaited.First) {
+			p.oracle.Withdraw(d.awaited)
 		}
 	}
 }
 
-// postpone moves a write in flight past the edits that any member may make at any time: those about
-// origins, and the records that a removed member is owed.
-func (p *play) postpone(e *expected) {
-	for p.WasUnasked(e.First) || strings.HasPrefix(keyOf(e.at, e.First), roster.Prefix+"owing/") {
-		p.oracle.Postpone(e.Batch)
+// postpone moves a write in flight past the edits that a member may make at any time.
+func (p *play) postpone(b *oracle.Batch) {
+	for p.ReservedKey(b.First) != "" && !p.ofDrain(b.First) {
+		p.oracle.Postpone(b)
 	}
 }
 
-// ofRoster reports whether a leaving member can show that its edit d is a roster record. A small log may
-// have dropped d before a client has its refusal, but the records of the member's drain still bear their dots.
-func ofRoster(r *replica.Replica, d causal.Dot) bool {
-	if key := keyOf(r, d); key != "" || !r.Clock().Covers(d) {
-		return roster.Reserved(key)
-	}
-	noWait, cancel := context.WithCancel(context.Background()) // the caller holds the play's lock
-	cancel()
+// ofDrain reports whether an edit is a leaving member's word that it has stopped its writes, or has drained.
+func (p *play) ofDrain(d causal.Dot) bool {
 	self := d.Origin.Member()
 	return slices.ContainsFunc([]roster.Fact{{Stopped: self}, {Drained: self}}, func(f roster.Fact) bool {
 		key, _ := f.Record()
-		item, _, _ := r.Get(noWait, key) // one that fails shows nothing
-		defer item.Close()
-		return slices.ContainsFunc(item.Siblings, func(v causal.Version) bool { return v.Dot == d })
+		return key == p.ReservedKey(d)
 	})
-}
-
-// keyOf returns the key of the batch that begins with d, if the log has it.
-func keyOf(r *replica.Replica, d causal.Dot) string {
-	if !r.Clock().Covers(d) {
-		return ""
-	}
-	cursor, _ := r.Log().Seek([]causal.Dot{d}, 0)
-	for entries, _ := cursor.Next(); len(entries) > 0; entries, _ = cursor.Next() {
-		for _, e := range entries {
-			if b, err := causal.ParseBatch(e.Batch); err == nil && b.First == d {
-				return b.Edits[0].Key
-			}
-		}
-	}
-	return ""
 }
