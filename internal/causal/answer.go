@@ -29,7 +29,7 @@ func (d *Draft) Answer(sawCounters bool) Answer {
 	case len(d.unseen.except) > 0 || !sawCounters:
 		a := Answer{after: d.ownTop.Dot.Counter, alone: d.header.Floor != 0 && d.ownTop.Stamp <= d.header.Floor}
 		if joined, replaced := d.joinFragments(); joined != nil {
-			a.Context, a.Whole = *request, true
+			a.Context, a.Whole = d.request, true
 			a.Seen, a.Bans, a.Tally = joined, a.Bans.Union(replaced).abridged(), Tally{}
 		}
 		return a

@@ -17,6 +17,9 @@ type Context struct {
 	Horizon Horizon
 	// Except has the versions that a partial read left out. Neither Seen nor Horizon covers those.
 	Except DotSet
+	// Partial says that Unshown has the dots of Seen that a partial read was not shown. See [Context.Showing].
+	Partial bool
+	Unshown DotSet
 	// Needs is the stable part of Seen, in the order of the origins. Stable versions may have been trimmed, and nothing then
 	// names what they replaced, so a replica that lacks these refuses the context. A sound one never does.
 	Needs []Dot
@@ -207,7 +210,7 @@ func (c Context) With(more Context) Context {
 // Memory estimates what c holds.
 func (c Context) Memory() int {
 	const rangeBytes = 24
-	return rangeBytes*(len(c.Seen)+len(c.Except)+len(c.Needs)+2*len(c.Firsts)) + c.Bans.Size() +
+	return rangeBytes*(len(c.Seen)+len(c.Except)+len(c.Unshown)+len(c.Needs)+2*len(c.Firsts)) + c.Bans.Size() +
 		c.Counts.Memory() + c.Mixed.Memory() + c.Markers.Memory() + len(c.Summary) + len(c.Ancestry)
 }
 
@@ -230,7 +233,7 @@ const witnessesTag = "\x00\x00"
 
 // Append appends c's encoding to b. Its length does not depend on the amounts, which its holder may have no right to read.
 func (c Context) Append(b []byte) []byte {
-	if c.Ancestry = c.prepend(c.Ancestry, c.Seen); len(c.Witnesses) > 0 {
+	if c.Ancestry = c.prepend(c.prependUnshown(c.Ancestry), c.Seen); len(c.Witnesses) > 0 {
 		c.Ancestry = string(codec.AppendList([]byte(witnessesTag), c.Witnesses, Dot.Append)) + c.Ancestry
 	}
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
@@ -329,7 +332,7 @@ func ReadContext(r *codec.Reader) (c Context) {
 	}
 	var sound bool
 	c.Provenance, c.Ancestry, sound = cutProvenance(c.Ancestry, c.Seen)
-	if !sound || flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
+	if !sound || !c.cutUnshown() || flags >= contextFlagsEnd || !rising(c.Needs, byOrigin) || !slices.IsSortedFunc(c.Horizon.Exceptions, cmp.Compare) {
 		r.Fail()
 	}
 	return c

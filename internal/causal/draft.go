@@ -13,11 +13,12 @@ var ErrLacksStable = errors.New("this member has been away, and lacks edits that
 // A Draft works out what a write does to its record. The writer shows it every version, in dot order,
 // with Drop, Cut or Leave. It then gives the causal part of the edit, and the context of the answer.
 type Draft struct {
-	context  Context
-	at       *Frontier
-	header   *Header
-	origin   Origin // of the edit
-	baseline *Baseline
+	// context is what the write goes by. It is the request's, unless the replica needs only the shown part of that.
+	context, request Context
+	at               *Frontier
+	header           *Header
+	origin           Origin // of the edit
+	baseline         *Baseline
 	// unpassed has the open origins that the context covers by a stamp which the replica has yet to pass.
 	unpassed []Deadline
 
@@ -53,7 +54,11 @@ func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) 
 	if i, found := slices.BinarySearchFunc(h.Gone, Dropped{Dot: Dot{Origin: origin}}, Dropped.compare); found {
 		d.ownTop = h.Gone[i]
 	}
-	if c.Horizon.Baseline.Counter == 0 {
+	d.request = d.context
+	if shown, held := c.onlyShown(f); held {
+		d.context = Context{Seen: shown}
+	}
+	if d.context.Horizon.Baseline.Counter == 0 {
 		return d, nil
 	}
 	var err error

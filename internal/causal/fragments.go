@@ -24,7 +24,7 @@ var ErrLacksReplacements = errors.New("the context comes of many writes by turns
 
 // joinFragments returns the context's ranges with most gaps closed, and the ban that notes those. It returns nil if they are still few.
 func (d *Draft) joinFragments() (DotSet, Bans) {
-	seen, open, old := d.context.Seen, 0, []Range(nil)
+	seen, open, old := d.request.Seen, 0, []Range(nil)
 	for i := 1; i < len(seen); i++ {
 		gap := Range{seen[i].Origin, seen[i-1].Through, seen[i].After}
 		if gap.Origin != seen[i-1].Origin || !d.at.Covers(gap.Last()) {
@@ -47,7 +47,7 @@ func (d *Draft) joinFragments() (DotSet, Bans) {
 
 // notePresent is told of each version of the record. Those that a context in many fragments has really seen stay out of its spans.
 func (d *Draft) notePresent(v *Version) {
-	if len(d.context.Seen) > fragmentsMax && d.Sees(v) {
+	if len(d.request.Seen) > fragmentsMax && d.Sees(v) {
 		d.present = d.present.extend(Only(v.Dot))
 	}
 }

@@ -59,7 +59,7 @@ var (
 	}
 	someHeader  = causal.Header{Gone: []causal.Dropped{{Dot: someDots[0], Stamp: 3}}, Floor: 2, Bans: someBans, Sums: someCounts, Offsets: someCounts}
 	someContext = causal.Context{
-		Seen: someSet, Except: someSet[1:2], Needs: someDots, Bans: someBans, Mark: causal.Head{Dot: someDots[0]},
+		Seen: someSet, Except: someSet[1:2], Partial: true, Unshown: someSet[1:], Needs: someDots, Bans: someBans, Mark: causal.Head{Dot: someDots[0]},
 		Horizon: causal.Horizon{Baseline: causal.BaselineName{Dot: someDots[1], Number: 3}, Floor: 9, Exceptions: []causal.Origin{1, 3}},
 		Tally:   causal.Tally{Counts: someCounts, Mixed: someCounts, Markers: someCounts, Summary: "digested"},
 	}

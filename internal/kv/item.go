@@ -100,10 +100,12 @@ func (i Item) All() iter.Seq2[causal.Version, error] {
 // First returns the item with the context of only its first n siblings.
 func (i Item) First(n int) Item {
 	var reading causal.Reading
+	values := 0
 	for v := range i.shown.All() {
 		if v.Tombstone {
 			reading.Show(v)
-		} else if n--; n >= 0 {
+		} else if values < n {
+			values++
 			reading.Show(v)
 		} else {
 			reading.LeaveOut(v)
@@ -116,6 +118,9 @@ func (i Item) First(n int) Item {
 		i.Context = reading.Context(&i.shown.Header, i.frontier)
 		i.Context.Mark, i.Context.Epoch, i.Context.Witnesses = issued.Mark, issued.Epoch, issued.Witnesses
 		i.Context.Provenance = issued.Provenance
+		if i.Partial {
+			i.Context = i.Context.Showing(i.shown.Siblings()[:values])
+		}
 	}
 	if i.frontier == detachedFrontier {
 		i.Context = exactContext(i.Context, i.shown)

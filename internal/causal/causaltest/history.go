@@ -14,7 +14,8 @@ import (
 // out from the rules in docs/data-model.md. It knows nothing of cuts, Gone, bans, running sums or offsets.
 //
 // A read has seen every edit that its replica has had, and all that those had replaced. A write must replace all
-// of that within its paths, at once and wherever it is delivered, and nothing else. There are three excuses:
+// of that within its paths, at once and wherever it is delivered, and nothing else. A partial read of a plain value has seen only
+// the siblings that it showed, and what those had replaced. It may take more only at a replica that lacks one of them. There are three excuses:
 //   - An answer may also cover what has been replaced already, as [History.Answer] says.
 //   - A write at a replica that lacks stable edits owes less, as [History.owed] says.
 //   - A replica that lacks an edit which was stable where a write was made may show what that edit had replaced,
@@ -39,6 +40,8 @@ type Sight struct {
 	must, may set
 	// line has the leaves that the client was shown or wrote, and those that they replaced in turn.
 	line set
+	// shown has the values that the client may have been shown, and those that it wrote.
+	shown set
 	// stable has the leaves that were stable where the context was given.
 	stable set
 }
@@ -53,6 +56,8 @@ type Write struct {
 	// These are all that the oracle takes from its context, to tell which excuses it has.
 	Floor int64
 	Mixed bool // it has an increment that shares a sum
+	// limited says that it comes of a partial read of a plain value.
+	limited bool
 	// Partial says that its replica did not look inside every version, so that its extremes may have left some rivals.
 	Partial bool
 
@@ -65,7 +70,10 @@ type Write struct {
 
 // NewWrite returns a write that was sent with a context, which has that sight.
 func NewWrite(dot causal.Dot, leaves []Leaf, c causal.Context, sight Sight) *Write {
-	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0}
+	if c.Partial {
+		sight.must = sight.must.and(sight.line)
+	}
+	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0, limited: c.Partial}
 }
 
 // MayLackStable reports whether err refuses a context at a replica that lacks what the context needs.
@@ -158,6 +166,7 @@ func (h *History) read(least, most, stable set, leftOut func(causal.Dot) bool) S
 	}
 	replaced := h.replacedBy(most)
 	s := Sight{must: least.or(h.owedAt(least)).without(hidden), may: most.without(hidden).or(replaced), stable: stable}
+	s.shown = most.and(h.parts).without(h.owedAt(least)).without(hidden)
 	for i := range least.without(replaced).without(hidden).all() {
 		if l := h.leaves[i]; l.Kind == Value {
 			s.line = s.line.or(span(i, i+1)).or(h.by[i].line.keep(func(j int) bool { return l.covers(h.leaves[j]) }))
@@ -173,6 +182,9 @@ func (h *History) Add(w *Write, has func(causal.Dot) bool) {
 	}
 	w.must = h.owed(w.Sight, w.Floor, h.of(has)).keep(within)
 	w.may, w.line = w.Sight.may.keep(within), w.Sight.line.keep(within)
+	if shown := w.Sight.shown; w.limited && shown.without(h.of(has)).empty() {
+		w.may = w.may.and(shown.or(h.replacedBy(shown)))
+	}
 	if slices.ContainsFunc(w.Leaves, Leaf.isExtreme) {
 		least, most := h.live(Place{Has: has})
 		if w.may = w.may.or(h.outdone(w, most, most)); !w.Partial {
@@ -219,6 +231,7 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 		return !slices.ContainsFunc(answer.Markers, func(m causal.Count) bool { return m.Path == h.leaves[i].Path })
 	})
 	s.must, s.may, s.line = s.must.or(owed), s.may.or(w.own), s.line.or(owed)
+	s.shown = s.shown.or(w.own)
 	return s
 }
 

@@ -38,7 +38,11 @@ func (Values) Read(d *Depot, key string, partial func(int) int) (_ causal.Contex
 			reading.Show(&v)
 		}
 	}
-	return Carried(reading.Context(&record.Header, d.Frontier())), leftOut
+	c := reading.Context(&record.Header, d.Frontier())
+	if len(leftOut) > 0 {
+		c = c.Showing(slices.DeleteFunc(slices.Clone(record.Siblings()), func(v causal.Version) bool { return slices.Contains(leftOut, v.Dot) }))
+	}
+	return Carried(c), leftOut
 }
 
 // Draft drafts a put or, if its text is empty, a delete.

@@ -2,7 +2,7 @@
 
 A key has the siblings "note" and "pad fitted" everywhere. York is cut off, and a crew there replaces the second by
 "pad refitted". A read with limit=1 at York shows only "note". Deleting with that context at Leeds must remove only "note".
-It removes "pad fitted" too, so Leeds says 404 for the whole cut, and for good if York's disk is then lost.
+If it took "pad fitted" too, Leeds would say 404 for the whole cut, and for good once York's disk is lost.
 
 BUG_CONTROL=1 leaves out the replacement.
 """
