@@ -10,4 +10,4 @@
 
 **Test.** `TestATabletRecallsItsKeysIntoAStoreThatRelease2Filled`.
 
-**Cost.** An upgraded store reads the list once. It takes saves before that, since it must work offline, so one that 2.0 filled after an eviction can repeat a save until its first link. The changelog's step, to reload every tab, rules that out.
+**Cost.** An upgraded store reads the list once. It takes saves before that, since it must work offline, so one that 2.0 filled after an eviction can repeat a save until its first link: [Signal14b](bug-signal14b-a-repeat-before-the-first-link.md).
