@@ -16,3 +16,6 @@
 
 **Checks.** With the narrow excuses and without Line1's fix, 3,000 schedules of reverts had one loss. That was troubled seed 1014, in which a state delta passed a keeper that was in reach only through others. It passes with the fix.
 Then 2,000 fresh schedules of reverts passed, as did five plays of the suite's own, about 1,400 of six other families, 700 histories of transfers, and three recorded runs with `loss,logloss`.
+
+**Narrowed again, 2027-01-10.** `hasTwin` exempted every write whose dot another life had given to the same key. As `twinWasReplaced` it also needs an edit of another origin that had seen the twin, which is what Thaw1 takes.
+In 750 schedules of reverts it exempts 656 writes, where the former rule exempted 2,910, and all passed.

@@ -782,6 +782,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tally1: An edge shows a write in doubt beside its replacement](bug-tally1-a-write-in-doubt-shows-beside-its-replacement.md) | 2027-01-09 | Open |
 | [Tally2: A tablet's remake did nothing while it followed its second parent](bug-tally2-a-tablets-remake-did-nothing.md) | 2027-01-10 | Fixed |
 | [Tally3: The schedules' judge took a roster record for a client's retry](bug-tally3-judge-takes-a-roster-record-for-a-retry.md) | 2027-01-10 | Fixed |
+| [Tally4: The recorder fails a right refusal of a context that a cut-off member gave after a salvage](bug-tally4-recorder-dates-a-context-by-the-clock.md) | 2027-01-10 | Open |
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |

@@ -9,3 +9,5 @@
 **Fix.** It takes the shallowest, so the change is refused.
 
 **Test.** This bug's scene.
+
+**Cost.** Such a change is now refused, and takes `Patch`. The time was not measured.

@@ -9,3 +9,5 @@
 **Fix.** It tries the nearest sound folder above, and one with a bad inode counts as missing too. The salvage enters the log, and says to check the file system and salvage again. It says that too if the bad folder is `log`, whose writes nothing can read until then ([Hulk5](bug-hulk5-bad-inode-of-the-store-or-the-log.md)).
 
 **Test.** `TestASalvageEntersTheLogOfAFolderWhoseStoreHasABadInode`.
+
+**Cost.** Only a failed read takes the new path. It was not measured.

@@ -9,3 +9,5 @@
 **Fix.** A sum that the cluster's record has is no such trace.
 
 **Test.** `TestASalvageEntersTheUnsentEditsOfRelease1`, which now allows no key to be held back.
+
+**Cost.** None to a running member, since only a salvage has changed. It was not measured.

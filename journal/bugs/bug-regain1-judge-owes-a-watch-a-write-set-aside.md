@@ -11,3 +11,5 @@
 **Test.** The judge's story `lost-shown-in-watch/not-set-aside`.
 
 **A second reader** found the new rule too wide. It forgot a write that was set aside at every later event. It now excuses one disappearance for each stream, key and write: `lost-shown-in-watch/set-aside-and-shown-again`.
+
+**Cost.** None: only the judge has changed.

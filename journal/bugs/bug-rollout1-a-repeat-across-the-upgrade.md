@@ -11,3 +11,5 @@
 **Not chosen.** To give such keys the page's present author would swallow that person's own save, which is [User4](bug-user4-anothers-key-on-a-tablet.md).
 
 **Test.** `TestATabletOpensTheStoreOfRelease2` shows the refusal, and the first answer where the author is still known.
+
+**Cost.** A page must handle that error, as the changelog says.

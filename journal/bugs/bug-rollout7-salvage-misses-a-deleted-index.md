@@ -9,3 +9,5 @@
 **Fix.** It also visits those that only the member has, as it does with records.
 
 **Test.** `TestASalvageDeletesAnIndexWhoseTombstoneItsFolderHasTrimmed`.
+
+**Cost.** A salvage reads the member's declarations too. It was not measured.

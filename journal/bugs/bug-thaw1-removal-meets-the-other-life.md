@@ -16,4 +16,4 @@ It took Leeds's edit from one side and the second life from the other, so the ed
 
 An exact cure needs a hash beside each dot that an edit names, which is a new format, and [has been given up once](../trails-and-marks.md#removing-the-right-version).
 
-**Test.** `TestAnEditThatReplacedAWriteOfOneLifeLeavesTheOthersWrite` is expected to fail. The schedules excuse this case in `hasTwin`.
+**Test.** `TestAnEditThatReplacedAWriteOfOneLifeLeavesTheOthersWrite` is expected to fail. The schedules excuse this case in `twinWasReplaced`.

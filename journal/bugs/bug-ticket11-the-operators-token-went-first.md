@@ -7,3 +7,5 @@
 **Cause.** It took several IDs, in the list's order.
 
 **Fix and test.** Those of [Ticket9](bug-ticket9-another-name-was-revoked.md).
+
+**Cost.** That of Ticket9.

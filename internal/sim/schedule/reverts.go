@@ -415,7 +415,7 @@ func (r *reverts) leftBranch(m *sim.Member, peers []*sim.Member) bool {
 // excuseOpenBugs lets a write that the machine made after its snapshot be lost in two ways, each of which is an open bug.
 func (r *reverts) excuseOpenBugs() {
 	for _, w := range r.branched {
-		w.Exposed = r.reverted && w.Dot.Origin == r.taken.Origin() && (r.metUnjudgedContext(w) || r.hasTwin(w))
+		w.Exposed = r.reverted && w.Dot.Origin == r.taken.Origin() && (r.metUnjudgedContext(w) || r.twinWasReplaced(w))
 	}
 }
 
@@ -427,9 +427,14 @@ func (r *reverts) metUnjudgedContext(w *oracle.Write) bool {
 	})
 }
 
-// hasTwin is Thaw1: another life gave the same dot to the same key, so an edit that removes that write may remove this one.
-func (r *reverts) hasTwin(w *oracle.Write) bool {
-	return slices.ContainsFunc(r.branched, func(twin *oracle.Write) bool { return twin != w && twin.Dot == w.Dot && twin.Key == w.Key })
+// twinWasReplaced is Thaw1: another life gave the same dot to the same key, and an edit of another origin replaced that write.
+func (r *reverts) twinWasReplaced(w *oracle.Write) bool {
+	return slices.ContainsFunc(r.branched, func(twin *oracle.Write) bool {
+		return twin != w && twin.Dot == w.Dot && twin.Key == w.Key && slices.ContainsFunc(r.ledger.Writes, func(remover *oracle.Write) bool {
+			sawDelete := twin.Value == "" && r.made[remover].sighting.context.Seen.Has(twin.Dot)
+			return remover.Key == w.Key && remover.Dot.Origin != w.Dot.Origin && (sawDelete || slices.Contains(remover.Saw, twin.Value))
+		})
+	})
 }
 
 func sameHeads(a, b *sim.Member) bool {
