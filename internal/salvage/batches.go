@@ -201,7 +201,7 @@ func (g *batchGraph) search() error {
 
 func (g *batchGraph) searchFromListed(except flags) error {
 	return g.walkQueue(func(key string, j job) error {
-		if !j.is(inDoubt|spared) || j.is(except) || g.reached[key] {
+		if !j.is(inDoubt|spared) || j.is(except|onlyUnproved) || g.reached[key] {
 			return nil
 		}
 		return g.searchFrom(key)
@@ -232,7 +232,7 @@ func (g *batchGraph) markJobs() error {
 		if !j.is(differs) || j.is(inDoubt) || !g.reached[key] {
 			return nil
 		}
-		if g.report.Written--; !j.is(spared) {
+		if g.report.Written--; !j.is(spared | onlyUnproved) {
 			g.report.Listed++
 		}
 		return g.enqueue(key, job{flags: heldBack, remnants: j.remnants})

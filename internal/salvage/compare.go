@@ -78,7 +78,15 @@ func (r *run) compareKey(key string, readers readers, mine store.Record, at *cau
 	}
 	var j job
 	why, err := k.doubt(held)
-	if k.listed = why != ""; err == nil && k.listed {
+	if k.listed = why != ""; err == nil && why == whyUnproved {
+		r.report.Listed++
+		if j.flags, k.apart = onlyUnproved, len(k.unentered(held)) > 0; k.apart {
+			k.listed = false
+		} else {
+			j.flags |= inDoubt
+		}
+		err = k.list(held, why)
+	} else if err == nil && k.listed {
 		r.report.Listed++
 		if j.flags, err = inDoubt, k.list(held, why); why == whyEdge {
 			j.flags |= awaitsEdge

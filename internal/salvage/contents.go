@@ -30,8 +30,8 @@ type trace struct {
 	sum   *causal.Count // in place of a value
 }
 
-// judgeByContents returns an origin's suspect dots, if just one folder has gone further in it than the cluster,
-// that folder has no hashes of it, and nothing shows a fork.
+// judgeByContents returns an origin's suspect dots, if just one folder has gone further in it than the cluster, or none has
+// and its member's has gone as far. That folder must have no hashes of it, and nothing may show a fork.
 func (r *run) judgeByContents(origin causal.Origin) (suspects causal.DotSet, judged bool, _ error) {
 	head, common := r.Replica.Head(origin), r.certain(origin)
 	var f *folder
@@ -41,6 +41,10 @@ func (r *run) judgeByContents(origin causal.Origin) (suspects causal.DotSet, jud
 		} else if other.tips[origin].Counter > head.Counter {
 			f = other
 		}
+	}
+	level := func(own *folder) bool { return own.Member == origin.Member() && own.tips[origin].Counter == head.Counter }
+	if i := slices.IndexFunc(r.folders, level); f == nil && i >= 0 {
+		f = r.folders[i]
 	}
 	if f == nil || f.store == nil || f.loose || !f.clock.Covers(head.Dot) || f.store.HashHistory.Short(f.tips[origin].Dot) != 0 ||
 		slices.ContainsFunc(r.folders, func(other *folder) bool {

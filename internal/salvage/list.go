@@ -26,6 +26,7 @@ type Line struct {
 const (
 	whyEmptied     = "the cluster has given up this key's range"
 	whyForked      = "a resumed machine may have written it"
+	whyUnproved    = "the cluster has probably replaced it, but release 1.x kept no hash to show that"
 	whyDamaged     = "damage has hidden whether it was replaced"
 	whyUndecodable = "a value of it cannot be decoded"
 	whyBatched     = "it may have been written in one batch with a key that is listed or damaged"
@@ -54,6 +55,7 @@ func (k *record) line(note string) Line {
 }
 
 // doubt returns why the key can only be listed, or "" if the folders' edits of it can be entered.
+// With whyUnproved, its other edits can be.
 func (k *record) doubt(mine *held) (why string, _ error) {
 	for _, c := range k.copies {
 		emptied := within(c.folder.emptied, k.key)
@@ -82,8 +84,10 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 					return whyDamaged, nil
 				}
 			case left.live() || k.suspects.Has(v.Dot) && len(mine.Siblings())+len(mine.Sums) > 0: // a delete may have removed those
-				if alike, err := k.holdsAlike(mine, v, left); err != nil || !alike {
+				if alike, err := k.holdsAlike(mine, v, left); err != nil || !alike && !k.isUnproved(c, v, mine) {
 					return k.doubtOf(c), err
+				} else if !alike {
+					why = whyUnproved
 				}
 			}
 		}
@@ -93,7 +97,12 @@ func (k *record) doubt(mine *held) (why string, _ error) {
 	} else if k.wasWithheld(mine) {
 		return whyWithheld, nil
 	}
-	return "", nil
+	return why, nil
+}
+
+// isUnproved reports whether a version is in doubt only because the cluster has passed its dot, and has no trace of it left.
+func (k *record) isUnproved(c *copyOf, v causal.Version, mine *held) bool {
+	return k.unproved.Has(v.Dot) && k.doubtOf(c) == whyForked && !slices.ContainsFunc(mine.Siblings(), func(own causal.Version) bool { return k.suspects.Has(own.Dot) })
 }
 
 // doubtOf returns why a folder's version or count cannot be compared with the replica's.
@@ -156,6 +165,8 @@ func (k *record) list(mine *held, why string) error {
 	unlisted, err := k.unlisted(mine)
 	if err != nil {
 		return err
+	} else if k.apart {
+		unlisted = "; its later edits are not in doubt"
 	}
 	for _, c := range k.copies {
 		line.Note = c.folder.Name + ": " + why + unlisted
@@ -200,7 +211,7 @@ func (k *record) unsure(c *copyOf, v causal.Version, mine *held) (left remainder
 	} else if err != nil || !left.live() {
 		return left, false, err
 	} else if !k.suspects.Has(v.Dot) && !within(c.folder.emptied, k.key) {
-		return left, !mine.at.Covers(v.Dot), nil
+		return left, !k.apart && !mine.at.Covers(v.Dot), nil
 	}
 	alike, err := k.holdsAlike(mine, v, left)
 	return left, !alike, err
@@ -231,6 +242,9 @@ func (k *record) listFields(c *copyOf, mine *held, emit func([]byte) error) erro
 	whole.Sums, whole.Offsets = c.Sums, c.Offsets
 	copies := []*copyOf{c}
 	counters := slices.Sorted(slices.Values(append(k.unsureCounts(c, mine, true), k.shortCounts(c, mine)...)))
+	if k.apart {
+		counters = nil
+	}
 	if !slices.ContainsFunc(slices.Concat(k.Sums, k.Offsets), func(count causal.Count) bool { return k.suspects.Has(count.Dot) }) {
 		whole.Sums, whole.Offsets = k.Sums, k.Offsets
 		for _, other := range k.copies { // an offset means nothing without the value that its write set

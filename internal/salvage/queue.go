@@ -22,12 +22,13 @@ type job struct {
 type flags byte
 
 const (
-	differs    flags = 1 << iota // it needs edits
-	inDoubt                      // it is listed, and only loses its undecodable values
-	spared                       // it is listed, and is entered but for the removal of a suspect version
-	forgetful                    // as record.hasForgottenWrites says
-	heldBack                     // it is listed, since a batch wrote it together with another that is
-	awaitsEdge                   // it is listed only until an edge has sent its write again
+	differs      flags = 1 << iota // it needs edits
+	inDoubt                        // it is listed, and only loses its undecodable values
+	spared                         // it is listed, and is entered but for the removal of a suspect version
+	forgetful                      // as record.hasForgottenWrites says
+	heldBack                       // it is listed, since a batch wrote it together with another that is
+	onlyUnproved                   // it is listed only for unproved versions, which hold no unsent batch back
+	awaitsEdge                     // it is listed only until an edge has sent its write again
 )
 
 // is reports whether the job has any of some flags.

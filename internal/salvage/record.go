@@ -17,6 +17,7 @@ type record struct {
 	key      string
 	copies   []*copyOf
 	listed   bool   // the key is in doubt
+	apart    bool   // only its unproved versions are listed, since the rest is entered
 	remnants uint64 // the sum of its copies'
 }
 

@@ -123,6 +123,8 @@ type run struct {
 	codec        *envelope.Codec
 	// suspects are the dots that may mean one edit in a folder, and another elsewhere.
 	suspects causal.DotSet
+	// unproved are those among them that are suspect only for want of hashes. The cluster has passed them, and they precede every unsent edit.
+	unproved causal.DotSet
 	// withheld are the lost edits that this run holds back, and withheldBefore those that earlier runs did.
 	withheld       []causal.Range
 	withheldBefore causal.DotSet

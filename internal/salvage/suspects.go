@@ -39,7 +39,7 @@ func (r *run) findSuspects() error {
 			if unproved, judged, err := r.judgeByContents(origin); err != nil {
 				return err
 			} else if judged {
-				suspects = append(suspects, unproved...)
+				suspects, r.unproved = append(suspects, unproved...), r.unproved.Union(unproved)
 				continue
 			}
 		}

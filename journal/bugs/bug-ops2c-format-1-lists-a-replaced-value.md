@@ -2,7 +2,7 @@
 
 2027-01-09. Open. Found by a model that read the tests of [Ops2b](bug-ops2b-format-1-taken-for-a-fork.md), as a case that its fix leaves.
 
-**How it showed.** The salvage of a sound folder of release 1.0 lists `wagon/4`, which the cluster had replaced, as a value that may have been deleted. If an unsent edit wrote such a key, its batch is listed too, and an import does not make its removals and increments (D25, D26).
+**How it showed.** The salvage of a sound folder of release 1.0 lists `wagon/4`, which the cluster had replaced, as a value that may have been deleted. An unsent batch that wrote such a key was listed too, which is now [Ops2d](bug-ops2d-unsent-batch-beside-an-unproved-value.md).
 
 **Cause.** With no hashes, nothing shows whether the cluster replaced that value or another life's.
 
@@ -17,7 +17,7 @@
 
 Release 1.0 stored no hash, so both leave the same bytes on every disk. Only a list is safe in both.
 
-**What is left to try.** That does not show that an unsent batch must be listed too. The cluster lacks it in both histories, so its own writes could be entered whole (D8), and only the older value listed. That needs the batch's bounds and amounts, which a folder's log has and a backup may not.
+**What still holds a batch back.** By the code, an unsent increment does, if the cluster has an earlier sum of the same start and nothing confirms that sum. A folder's log confirms it, but a backup has only the later sum. Whether to add the difference or the whole depends on the same two histories. An import does not make that batch's removals and increments (D25, D26).
 
 **To avoid it.** Let all edits leave before the upgrade, and check the list.
 

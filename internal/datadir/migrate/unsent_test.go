@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -220,4 +221,39 @@ func TestARestoredMemberRepairsTheUnsentEditsOfItsBackup(t *testing.T) {
 			await(t, "the second copy has gone", func() bool { return !disk.Exists(york.disk, dataDir+"/restored") })
 		})
 	}
+}
+
+// Leeds has replaced york's last edits that left, so nothing shows that those were york's. Its next batch never left, whoever's they were.
+func TestASalvageOfFormat1EntersAnUnsentBatchBesideValuesInDoubt(t *testing.T) {
+	c := foundOld(t, cluster.Release10, 3)
+	c.run(c.members...)
+	shelf := c.write(c.members[1], "PUT", valuePath("shelf"), "empty", "")
+	must(t, c.Converge(t.Context(), c.members))
+	c.run(c.members[:2]...)
+	c.write(c.members[0], "POST", "/v1/batch", `{"ops":[{"op":"put","key":"note","value":"old"},{"op":"patch","key":"wagon","patch":{"state":"old"}},{"op":"put","key":"tag","value":"old"}]}`, "")
+	must(t, c.Converge(t.Context(), c.members[:2]))
+	c.run(c.members[1])
+	for path, body := range map[string]string{valuePath("note"): "new", valuePath("tag"): "new", documentPath("wagon"): `{"state":"new"}`} {
+		method := map[bool]string{true: "PUT", false: "PATCH"}[body == "new"]
+		c.write(c.members[1], method, path, body, c.call(c.members[1], "GET", path, "").context)
+	}
+	c.run(c.members[0])
+	c.write(c.members[0], "POST", "/v1/batch", `{"ops":[{"op":"put","key":"note","value":"unsent"},{"op":"patch","key":"wagon","patch":{"pads":{"$inc":2},"crew":"unsent"}},`+
+		`{"op":"delete","key":"shelf","context":"`+shelf+`"},{"op":"patch","key":"stock","patch":{"pads":{"$inc":-2}}}]}`, "")
+	c.answers.Values["note"], c.answers.Values["tag"], c.answers.Values["shelf"] = nil, nil, nil
+	c.answers.Documents["wagon"], c.answers.Documents["stock"] = nil, nil
+	members := c.kill()
+	york := members[0]
+	members[1].start()
+	members[2].start()
+	york.refill()
+	converge(t, members...)
+	replaced := func(line salvage.Line) bool {
+		return line.MayBeDeleted && slices.Contains([]string{"old", `{"state":"old"}`}, string(line.Value))
+	}
+	if listed := york.salvageOwnBut(replaced); len(listed) > 0 {
+		t.Errorf("it only lists %q", listed)
+	}
+	converge(t, members...)
+	york.showsBut(nil)
 }
