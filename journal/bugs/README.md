@@ -554,6 +554,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops2: A salvage took a sound folder of release 1.1 for a fork](bug-ops2-old-folder-taken-for-a-fork.md) | 2027-01-09 | Fixed |
 | [Ops2b: A salvage only lists the unsent edits of a sound folder of release 1.0](bug-ops2b-format-1-taken-for-a-fork.md) | 2027-01-09 | Fixed |
 | [Ops2c: A salvage of a folder with no hashes lists a replaced value, and may hold back unsent edits](bug-ops2c-format-1-lists-a-replaced-value.md) | 2027-01-09 | Open |
+| [Ops2d: A salvage of format 1 only listed an unsent batch that wrote a key with a replaced value](bug-ops2d-unsent-batch-beside-an-unproved-value.md) | 2027-01-10 | Fixed |
 | [Ops3: A salvage dropped index declarations in silence](bug-ops3-salvage-drops-indexes.md) | 2027-01-09 | Fixed |
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Fixed |
 | [Ops4b: A clock that was set back leaves a second upgrade waiting](bug-ops4b-second-upgrade-after-a-clock-step.md) | 2027-01-09 | Open |

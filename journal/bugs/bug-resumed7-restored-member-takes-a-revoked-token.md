@@ -13,6 +13,10 @@ So it gives its status to the revoked token, or refuses the good one. Only a tok
 That status is how an operator learns whom the member waits for (D52). `TestAnEmptyDiskNeverAnswersAboutKeys`, `TestAMemberWhoseDiskMayBeOldGoesByNoRole` and the script `rebuilt_founder` failed for it.
 So a cure exists, and it was left out for its cost. Until the first link, an operator who cannot sign a new token would have no status, in order to hide the members' names and addresses from a token that could read them when the backup was taken. Most of the other figures are in `/metrics`, which needs no token.
 
-**Not built.** A status with no names, for a listed token, leaves out just what the operator needs.
+**Tried again,** with the command's own token let through. Every founder begins with an empty disk, so a listed token got no status from a new cluster until it was ready.
+Two tests of the API and the scripts `backup`, `give_up` and `rebuilt_founder` failed, and so did each of the four scenes that were played: Siding5, Tool7, Van2 and Van3. The console polls the same call.
+The refusal cannot end at the first link, which may be to another waiting member ([Signal8](bug-signal8-a-link-ended-the-doubt-of-tokens.md)). So it lasts for a whole refill, which is when the runbook says to follow the status. It was not kept.
+
+**Not built.** Revocations could be kept beside the identity, where a restore leaves them. That does nothing for a new machine. A status with no names, for a listed token, leaves out just what the operator needs.
 
 **Test.** `TestARestoredMemberTakesNoTokenThatItHadRevoked` is expected to fail.
