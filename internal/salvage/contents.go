@@ -42,7 +42,9 @@ func (r *run) judgeByContents(origin causal.Origin) (suspects causal.DotSet, jud
 			f = other
 		}
 	}
-	level := func(own *folder) bool { return own.Member == origin.Member() && own.tips[origin].Counter == head.Counter }
+	level := func(own *folder) bool {
+		return own.Member == origin.Member() && own.tips[origin].Counter == head.Counter
+	}
 	if i := slices.IndexFunc(r.folders, level); f == nil && i >= 0 {
 		f = r.folders[i]
 	}
