@@ -73,6 +73,12 @@ func CopyLabel(lost Dot) Dot {
 	return label
 }
 
+// CopyLabels returns the CopyLabel of each of some lost dots.
+func CopyLabels(lost Range) Range {
+	last := CopyLabel(lost.Last())
+	return Range{last.Origin, last.Counter - (lost.Through - lost.After), last.Counter}
+}
+
 // MayBeStream reports whether an origin has the form of an edge's stream. It may also be true of a member's.
 func (o Origin) MayBeStream() bool { return o>>kindShift > 1 }
 

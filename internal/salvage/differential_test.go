@@ -220,26 +220,7 @@ func compareWithDelivery(t *testing.T, batchBytes int) {
 		sim.Run(t, config, func(c *sim.Cluster) {
 			h := newHistory(c, random)
 			h.batchBytes = batchBytes
-			h.play(20 + h.IntN(200))
-			images := freeze(c)
-			for _, m := range c.Members {
-				m.Start()
-			}
-			c.Await("the members to be level", 10*sim.ConvergeRounds, func() bool { return c.Level() })
-			want := h.shown(c.Members[0])
-
-			for i, m := range c.Members {
-				m.RollBack(images[i])
-			}
-			kept := 1 + h.IntN(3)
-			var folders []sim.Folder
-			for _, m := range c.Members[kept:] {
-				folders = append(folders, m.SetAside())
-			}
-			for _, m := range c.Members[:kept] {
-				m.Start()
-			}
-			c.Await("the refills", 10*sim.ConvergeRounds, func() bool { return c.Level() })
+			want, images, folders := h.playAndLose(3)
 			at := pick(h, c.Members...)
 			for range h.IntN(3) { // and it may be finished at another member
 				interrupt(h, pick(h, c.Members...), folders)
@@ -255,9 +236,54 @@ func compareWithDelivery(t *testing.T, batchBytes int) {
 			c.Members[last].RollBack(images[last])
 			c.Members[last].Start()
 			c.Await("the old disk to catch up", 10*sim.ConvergeRounds, func() bool { return c.Level() })
-			if last == kept { // or it has edits of the others' folders too, but not all that removed those
+			if len(folders) == 1 { // or it has edits of the others' folders too, but not all that removed those
 				h.wantShown("once the originals have turned up", want)
 			}
+		})
+	})
+}
+
+// playAndLose plays a history, and notes what delivery makes of it. It then goes back, and sets aside the folders of all but the first members.
+func (h *history) playAndLose(keptMax int) (want map[string]string, images []sim.Image, folders []sim.Folder) {
+	c := h.Cluster
+	h.play(20 + h.IntN(200))
+	images = freeze(c)
+	for _, m := range c.Members {
+		m.Start()
+	}
+	c.Await("the members to be level", 10*sim.ConvergeRounds, func() bool { return c.Level() })
+	want = h.shown(c.Members[0])
+
+	for i, m := range c.Members {
+		m.RollBack(images[i])
+	}
+	kept := 1 + h.IntN(keptMax)
+	for _, m := range c.Members[kept:] {
+		folders = append(folders, m.SetAside())
+	}
+	for _, m := range c.Members[:kept] {
+		m.Start()
+	}
+	c.Await("the refills", 10*sim.ConvergeRounds, func() bool { return c.Level() })
+	return want, images, folders
+}
+
+// Each side of a cut salvages some of the folders, and neither knows what the other's have removed.
+func TestSalvagesOnBothSidesOfACutGiveWhatDeliveryWouldHave(t *testing.T) {
+	t.Parallel()
+	eachSeed(t, func(t *testing.T, random *rand.Rand) {
+		sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+			h := newHistory(c, random)
+			want, _, folders := h.playAndLose(2)
+			c.Converge()
+			c.Partition(c.Members[0])
+			for side, some := range [][]sim.Folder{folders[:1], folders[1:]} {
+				req := c.Members[side].Bring(some...)
+				req.Force = true
+				c.Members[side].SalvageAs(req)
+			}
+			c.Heal()
+			h.wantShown("after the cut", want)
 		})
 	})
 }

@@ -12,7 +12,7 @@ import (
 // Each writes again, under its author's name, one version that the replica neither covers nor bans. The first also:
 //   - cuts what the folders have removed;
 //   - brings the counts that are later than the replica's; and
-//   - bans all that the folders had and the replica lacks.
+//   - bans all that the folders had and the replica lacks, and any copy of what they have removed.
 //
 // Edits that spell out a document's removals come before the copies, and those that spell out its increments after.
 func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
@@ -30,7 +30,11 @@ func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 		if e.Key, e.Contested = k.key, true; begun {
 			return emit(e)
 		}
-		begun, e.Carried, e.Offsets, e.Bans = true, carried, offsets, k.bans(mine)
+		labels, err := k.labelBans(mine, cuts)
+		if err != nil {
+			return err
+		}
+		begun, e.Carried, e.Offsets, e.Bans = true, carried, offsets, k.bans(mine).Union(labels)
 		return k.finish(e, cuts, mine, emit)
 	}
 	var by authors

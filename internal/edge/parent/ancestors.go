@@ -57,8 +57,7 @@ func (at reach) lacked(ancestors causal.Ancestors, ended map[causal.Origin]bool)
 		} else if at.streams[r.Origin] {
 			names = append(names, r)
 		} else if ended[r.Origin] {
-			last := causal.CopyLabel(r.Last())
-			names = append(names, r, causal.Range{Origin: last.Origin, After: last.Counter - (r.Through - r.After), Through: last.Counter})
+			names = append(names, r, causal.CopyLabels(r))
 		}
 	}
 	return names

@@ -27,30 +27,28 @@ func TestTheEditsThatFollowALostOneArriveWithNoOperator(t *testing.T) {
 	})
 }
 
-func TestSalvagesOfAnEarlierAndALaterFolderAcrossACutUndoNoDelete(t *testing.T) {
+func TestSalvagesAcrossACutUndoNoDeleteThatHadBeenTrimmed(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Gantry3", `the deleted value is back`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			a, b, third := abc(c)
+	bugtest.ExpectFailure(t, "Gantry3b", `the deleted value is back`, func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 5, Retention: shortRetention}, func(c *sim.Cluster) {
+			a, b, third, others := c.Members[0], c.Members[1], c.Members[2], c.Members[3:]
 			settle(c)
 			isolate(c, third)
 			seen := a.Put(wagon, "x", causal.Context{})
 			c.Await("the write to spread", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
 			c.Must(b.Stop())
 			a.Delete(wagon, seen)
-			folders := []sim.Folder{a.SetAside(), b.SetAside()}
-			c.Heal()
-			c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
-			c.Converge()
-			isolate(c, b)
-			for i, folder := range folders {
-				req := c.Members[i].Bring(folder)
-				req.Force = true
-				c.Members[i].SalvageAs(req)
+			expire(c, b, a)
+			c.Await("the tombstone to go", 3*sim.ConvergeRounds, func() bool { return a.Status().Tombstones == 0 })
+			a.Backup() // which flushes
+			for _, m := range others {
+				c.Must(m.Stop())
 			}
-			c.Heal()
-			c.Converge()
-			check(c, len(third.Values(wagon)) == 0, "the deleted value is back")
+			folders := []sim.Folder{a.SetAside(), b.SetAside()}
+			for _, m := range others {
+				m.SetAside()
+			}
+			salvageAcrossACut(c, folders)
 		})
 	})
 }

@@ -178,3 +178,33 @@ func TestSalvagesThatTookOneNumberEachRevokeTheOthersContexts(t *testing.T) {
 		b.WantDoc(padStock, `{"checked":true}`)
 	})
 }
+
+func TestSalvagesOfAnEarlierAndALaterFolderAcrossACutUndoNoDelete(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b, third := abc(c)
+		settle(c)
+		isolate(c, third)
+		seen := a.Put(wagon, "x", causal.Context{})
+		c.Await("the write to spread", sim.ConvergeRounds, func() bool { return len(b.Values(wagon)) > 0 })
+		c.Must(b.Stop())
+		a.Delete(wagon, seen)
+		salvageAcrossACut(c, []sim.Folder{a.SetAside(), b.SetAside()})
+	})
+}
+
+// salvageAcrossACut salvages the folders of the first two members, each on its own side of a cut, and wants the wagon to stay deleted.
+func salvageAcrossACut(c *sim.Cluster, folders []sim.Folder) {
+	c.Heal()
+	c.Await("the refills", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+	c.Converge()
+	isolate(c, c.Members[1])
+	for i, folder := range folders {
+		req := c.Members[i].Bring(folder)
+		req.Force = true
+		c.Members[i].SalvageAs(req)
+	}
+	c.Heal()
+	c.Converge()
+	check(c, len(c.Members[2].Values(wagon)) == 0, "the deleted value is back")
+}
