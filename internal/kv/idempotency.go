@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -30,8 +31,9 @@ var ErrOtherSender = fmt.Errorf("%w, or for this one with another token: if that
 // An idempotencyRecord keeps the answer to a local write, for a retry. It is in the write's own log entry,
 // so the two are durable together.
 type idempotencyRecord struct {
-	id          []byte // a hash of the idempotency key, if there was one
-	fingerprint []byte
+	id          []byte      // a hash of the idempotency key, if there was one
+	fingerprint []byte      // of the ops alone
+	sender      string      // the rest of the StoredFingerprint, unless an earlier release made the write
 	head        causal.Head // of the write's batch
 	answers     []answer    // one for each op
 	note        []byte      // all of that, encoded
@@ -42,8 +44,8 @@ func newIdempotencyRecord(req Request) *idempotencyRecord {
 		return &idempotencyRecord{}
 	}
 	both := sha256.Sum256([]byte(req.IdempotencyKey))
-	copy(both[idempotencyIDBytes:], req.StoredFingerprint())
-	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:]}
+	copy(both[idempotencyIDBytes:], req.Fingerprint[:])
+	return &idempotencyRecord{id: both[:idempotencyIDBytes], fingerprint: both[idempotencyIDBytes:], sender: string(req.StoredFingerprint()[opsPrintBytes:])}
 }
 
 // opsPrintBytes is how much of a stored fingerprint depends on the ops alone. The rest depends on their sender too.
@@ -65,6 +67,18 @@ func (req *Request) CheckRepeats(stored []byte) error {
 		return ErrOtherSender
 	}
 	return ErrIdempotencyMismatch
+}
+
+// senderTag begins the sender, which is stored in the part of the first answer's context that release 2.0 ignores. A member may go
+// back to that release, which refuses any other addition to the record. It would pass the tag on to other writes' answers, so that has some of the ID.
+func (c *idempotencyRecord) senderTag() string { return "\x7d" + string(c.id[:3]) }
+
+// storedFingerprint returns the StoredFingerprint of its request, or what an earlier release kept.
+func (c *idempotencyRecord) storedFingerprint() []byte {
+	if c.sender == "" || isEarlier(c.fingerprint) {
+		return c.fingerprint
+	}
+	return append(c.fingerprint[:opsPrintBytes:opsPrintBytes], c.sender...)
 }
 
 // An answer is an op's Result, less what a retry brings again and what the batch's head says.
@@ -91,7 +105,13 @@ func (c *idempotencyRecord) encode() []byte {
 		return b
 	}
 	b = c.head.Append(codec.AppendBytes(b, c.fingerprint))
-	return codec.AppendList(b, c.answers, func(a answer, b []byte) []byte { return codec.AppendUint(a.Append(b), a.siblings) })
+	sender := c.sender
+	return codec.AppendList(b, c.answers, func(a answer, b []byte) []byte {
+		if sender != "" {
+			a.Ancestry, sender = c.senderTag()+sender, ""
+		}
+		return codec.AppendUint(a.Append(b), a.siblings)
+	})
 }
 
 func parseIdempotencyRecord(data []byte) (*idempotencyRecord, error) {
@@ -104,7 +124,12 @@ func parseIdempotencyRecord(data []byte) (*idempotencyRecord, error) {
 	}
 	c.fingerprint, c.head = r.Bytes(), causal.ReadHead(r)
 	c.answers = codec.ReadList(r, 2, func(r *codec.Reader) answer { return answer{causal.ReadAnswer(r), int(r.Uint())} })
-	return c, r.Done()
+	if err := r.Done(); err != nil || len(c.answers) == 0 {
+		return c, err
+	} else if sender, found := strings.CutPrefix(c.answers[0].Ancestry, c.senderTag()); found {
+		c.sender, c.answers[0].Ancestry = sender, ""
+	}
+	return c, nil
 }
 
 // first returns the idempotency record of the write that req is a retry of, if any, given what lookForRetry found.
@@ -112,7 +137,7 @@ func (req *Request) first(found []*idempotencyRecord) (*idempotencyRecord, error
 	if len(found) == 0 || found[0] == nil {
 		return nil, nil
 	}
-	switch stored := found[0].fingerprint; {
+	switch stored := found[0].storedFingerprint(); {
 	case len(found[0].answers) != len(req.Ops):
 		return nil, ErrIdempotencyMismatch
 	case !isEarlier(stored):

@@ -338,7 +338,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Forks9: A resumed machine that loses its log, and then its store, drops its writes](bug-forks9-log-and-then-store.md) | 2027-01-05 | Fixed |
 | [Gantry1: A wrong clock let a removed member's delete spread](bug-gantry1-wrong-clock-lets-a-thief-in.md) | 2027-01-09 | Fixed |
 | [Gantry2: The feed lacked the removal that a salvaged `$max` followed](bug-gantry2-salvaged-max-hides-a-removal.md) | 2027-01-09 | Fixed |
-| [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-09 | Open |
+| [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-10 | Fixed |
+| [Gantry3b: Forced salvages across a cut undo a removal that the later one cannot name](bug-gantry3b-a-removal-that-no-folder-can-name.md) | 2027-01-10 | Open |
 | [Gantry4: A log that could not be removed raised `log_unreadable` for good](bug-gantry4-half-removed-log-seems-unreadable.md) | 2027-01-09 | Fixed |
 | [Gantry5: A state delta waits for the absent keepers of a removed member's hashes](bug-gantry5-removed-members-hashes-are-awaited.md) | 2027-01-09 | Open |
 | [Gantry6: A salvage failed at a store with a bad inode](bug-gantry6-salvage-fails-at-a-bad-store-inode.md) | 2027-01-09 | Fixed |
@@ -650,7 +651,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Resumed6: Nothing warned of two machines that ran as one member](bug-resumed6-nothing-warns-of-a-clone.md) | 2027-01-09 | Fixed |
 | [Resumed7: A restored member takes a revoked token while it waits](bug-resumed7-restored-member-takes-a-revoked-token.md) | 2027-01-09 | Open |
 | [Rollout1: A tablet's repeat of a save that 2.0 made may throw `OutcomeUnknown`](bug-rollout1-a-repeat-across-the-upgrade.md) | 2027-01-09 | Fixed |
-| [Rollout2: A member that goes back to 2.0 refuses the retry of a write that it made](bug-rollout2-a-retry-after-going-back-to-2-0.md) | 2027-01-09 | Open |
+| [Rollout2: A member that goes back to 2.0 refuses the retry of a write that it made](bug-rollout2-a-retry-after-going-back-to-2-0.md) | 2027-01-10 | Fixed |
 | [Rollout3: A bad inode of the owner file stopped every start](bug-rollout3-bad-inode-of-the-owner-file.md) | 2027-01-09 | Fixed |
 | [Rollout4: A bad inode of one log copy's folder stranded the other copy](bug-rollout4-bad-inode-of-a-logs-folder.md) | 2027-01-09 | Fixed |
 | [Rollout5: A salvage missed a delete of a write that an edge had sent again](bug-rollout5-salvage-misses-a-removal-of-an-edges-write.md) | 2027-01-09 | Fixed |

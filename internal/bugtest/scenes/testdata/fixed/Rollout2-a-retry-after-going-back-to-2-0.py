@@ -4,7 +4,7 @@ Promises: D2 and D11.
 
 Steps: York makes an increment under an idempotency key. It is restarted with 2.0, and gets the retry.
 
-Cause: kv/idempotency.go, StoredFingerprint, has the sender where 2.0 expects only the ops.
+Cause: kv/idempotency.go, StoredFingerprint, had the sender where 2.0 expects only the ops.
 
 BUG_CONTROL=1 restarts with this version.
 """
@@ -21,11 +21,15 @@ def main():
         first = york.write(*request)
         york.stop()
         york.start(program=rig.DEPOT if rig.CONTROL else os.environ["DEPOT_2_0"])
-        if york.proc.poll() is not None:
-            return True, "2.0 refuses the folder"
         code, body, _ = york.write(*request)
-        held = body.get("dot") == first[1]["dot"] or bool(body.get("in_doubt"))
-        return held, f"the retry got {code} {body.get('code')}, and York has {york.get('stock/pads', 'docs')[1]['doc']}"
+        if body.get("dot") != first[1]["dot"]:
+            return False, f"the retry got {code} {body.get('code')}"
+        york.stop()
+        york.start()
+        again = york.write(*request)[1].get("dot")
+        reset = york.write("PATCH", "stock/pads", '{"count": 1}', "docs", {"Depot-Context": body["context"]})[0]
+        doc = york.get("stock/pads", "docs")[1]["doc"]
+        return again == body["dot"] and doc == {"count": 1}, f"upgraded again, 2.0's context got {reset} and left {doc}"
 
 
 rig.run(main)
