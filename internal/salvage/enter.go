@@ -34,7 +34,7 @@ func (k *record) edits(mine *held, emit func(causal.Edit) error) error {
 		if err != nil {
 			return err
 		}
-		begun, e.Carried, e.Offsets, e.Bans = true, carried, offsets, k.bans(mine).Union(labels)
+		begun, e.Carried, e.Offsets, e.Bans = true, carried, offsets, labels.Union(k.bans(mine))
 		return k.finish(e, cuts, mine, emit)
 	}
 	var by authors
