@@ -10,4 +10,7 @@
 
 **Test.** This bug's scene in `TestEachOpenBugStillShows`.
 
-**Not yet tried.** Reads and ETags could go by the label. That would change those of every edge's write, and members on 2.0 would disagree.
+**What failed.** Reads and ETags were made to go by the label, in three lines. This bug's scene then passed. But with one member on 2.0 and one upgraded, and no fault at all, an edge's write had a different dot and ETag at each. Without the change they were equal.
+So every value that an edge has written would change its dot and ETag at the upgrade, which is this same bug for every such key. It was not kept.
+
+Naming only the remakings by their labels would not help, since the stand-in cannot know the first making's dot, and that is the one that stays.

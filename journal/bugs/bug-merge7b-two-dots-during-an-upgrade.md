@@ -10,4 +10,7 @@
 
 **Test.** This bug's scene in `TestEachOpenBugStillShows`.
 
-**Not chosen.** A feed of 2.0 can only give the making's dot. To agree with it always would give a write that is made twice two names for good. To agree only meanwhile needs a gate that waits for every member's release.
+**What failed.** The feed was made to name a first making by its dot, as 2.0 does, and only a remaking by its label. This bug's scene then passed, and `TestABatchThatIsMadeOnBothSidesOfACutCountsOnceAndHasOneNameInEveryFeed` failed: one batch had two names, for good and with no member on 2.0. It was not kept.
+
+**Why no naming can do better.** A feed of 2.0 gives the first making's dot. A stand-in across a cut has never heard of that dot, so it must give some other name. The home's feed cannot tell whether a stand-in will make the write too, and it can agree with only one of the two.
+A gate that waited for every member's release would choose the other disagreement during the upgrade. It would not remove both.

@@ -9,6 +9,10 @@ An edge always does so, and does not export that increment. A tablet does if the
 
 **What failed.** Emptying the later spares at an edge lost their deletes: [Shunt4](bug-shunt4-later-writes-go-with-an-emptied-batch.md).
 
+A second attempt was built in `Effect.Counts`. A home whose sum was behind the one that a write continued raised that stream's offset by the difference. This bug's test then passed, with a count of 11.
+But the offset must bear the dropped increment's label, so it outranks every offset of the earlier ones. A client read 10 after the restore, and set the counter to 0 once the edge had sent again. The count stayed 11, where 1 was right: an acknowledged write was lost.
+That is worse than the bug, so it was not kept. A cure needs a counter table that can leave out an increment in the middle of a sum, which is a new format.
+
 **To avoid it.** Check a counter before you enter such a batch's increment again.
 
 **Test.** `TestAnEdgeCountsNoIncrementOfABatchThatItDoesNotSendAgain` is expected to fail.
