@@ -280,7 +280,7 @@ func (r *csvReader) hasEveryName(cells []string) bool {
 
 // isAnotherHeader reports whether a row has a required column's name in that column, or has two of the names and no digit.
 // One name anywhere else is often data, as "wagon" is in a column of kinds.
-// If the header has digits too, a row with some need only have a required name among its two.
+// If the header has digits too, a row with some need only have a required name among its two, and no figure unless the header has one.
 func (r *csvReader) isAnotherHeader(cells []string) bool {
 	for i, c := range r.columns {
 		if c.required && isNameOf(cells[i], c) {
@@ -296,15 +296,23 @@ func (r *csvReader) isAnotherHeader(cells []string) bool {
 	if len(named) < 2 || !slices.ContainsFunc(cells, hasDigit) {
 		return len(named) >= 2
 	}
-	return slices.ContainsFunc(r.columns, func(c column) bool { return hasDigit(c.name) }) &&
+	sign := hasDigit
+	if slices.ContainsFunc(cells, isFigure) {
+		sign = isFigure
+	}
+	return slices.ContainsFunc(r.columns, func(c column) bool { return sign(c.name) }) &&
 		slices.ContainsFunc(r.columns, func(c column) bool { return c.required && named[strings.ToLower(c.name)] })
 }
+
+// isFigure reports whether a cell is a number with no letter and no year, as few headings are.
+func isFigure(cell string) bool { return amount.MatchString(cell) && !year.MatchString(cell) }
 
 func hasDigit(text string) bool { return strings.ContainsAny(text, "0123456789") }
 
 var (
 	wordForTotal = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)
-	amount       = regexp.MustCompile(`^\PL*\d\PL*$`) // with any sign, currency or separators
+	year         = regexp.MustCompile(`\b(19|20)\d\d(\d\d){0,2}\b`) // perhaps with its month and day
+	amount       = regexp.MustCompile(`^\PL*\d\PL*$`)               // with any sign, currency or separators
 )
 
 // totalsLabel returns the row's first filled cell, if that says "Total" or the like, and only amounts follow it.

@@ -12,6 +12,8 @@ import (
 	"testing/iotest"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"depotledger.example/depot/internal/bugtest"
 )
 
 const testBytesMax = 200
@@ -154,6 +156,11 @@ func TestCSVIsReadExactlyOrItsFaultIsNamed(t *testing.T) {
 		{"id,n,kind,site\na,,id,york\nb,7,site,kind\n", 0, []string{`line 2: {"id":"a","n":null,"kind":"id"`, `line 3: {"id":"b","n":7,"kind":"site"`}},
 		{"id,n,kind,site\nW-1,,site,kind\n", 0, []string{`line 2: {"id":"W-1","n":null,"kind":"site"`}},
 		{"id,n,2026\nn,id,2027\n1,b,5\n", 0, []string{`stop at line 2: the row "n,id,2027" looks like another header`}},
+		{"id,n,q1\nn,id,2027/28\n", 0, []string{"stop at line 2: the row"}},
+		{"id,n,Jan 26\nn,id,Feb 26\n", 0, []string{"stop at line 2: the row"}},
+		{"id,n,1\nn,id,2\n", 0, []string{"stop at line 2: the row"}},
+		{"id,kind,at,n,km2026\n1001,id,n,7,2026\n", 0, []string{`line 2: {"id":"1001","kind":"id","at":"n"`}},
+		{"id,kind,at,n,2026\nW-1,id,n,,5200\n", 0, []string{`line 2: {"id":"W-1","kind":"id","at":"n"`}},
 		{"id;n\na;1", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"\"id\";\"n\"\n", 0, []string{"stop at line 1: the header's cells are separated by semicolons"}},
 		{"id\tn\n", 0, []string{"stop at line 1: the header's cells are separated by tabs"}},
@@ -204,5 +211,14 @@ func FuzzRecordsAreWhereTheySay(f *testing.F) {
 				places[record.Place] = true
 			}
 		}
+	})
+}
+
+func TestARowOfCodesIsNoHeaderThoughTheHeaderHasADigit(t *testing.T) {
+	bugtest.ExpectFailure(t, "Dusk6b", `looks like another header`, func(t *testing.T) {
+		read := func(r io.Reader) iter.Seq2[Record, error] {
+			return CSV(r, testBytesMax, CSVOptions{Required: []string{"wagon"}})
+		}
+		wantRecords(t, "wagon,kind,at,depot,bay2026\nW-1,wagon,depot,York,B7\n", read, []string{`line 2: {"wagon":"W-1"`})
 	})
 }
