@@ -253,6 +253,43 @@ func TestUpdatePairsNoNumberWithAnUndeclaredOne(t *testing.T) {
 	}
 }
 
+// A renumbered reads its Number from a former name too.
+type renumbered[F float32 | float64] struct{ Number []F }
+
+func (r *renumbered[F]) UnmarshalJSON(text []byte) error {
+	var read struct {
+		Serial *F
+		Number []F
+	}
+	err := json.Unmarshal(text, &read)
+	if r.Number = read.Number; read.Serial != nil {
+		r.Number = append(r.Number, *read.Serial)
+	}
+	return err
+}
+
+func TestUpdateStoresNoRoundedNumberThatItsTypeHasMoved(t *testing.T) {
+	for stored, want := range map[string][2]error{
+		`{"serial":9007199254740993}`:                             {client.ErrUnseenField, client.ErrUnseenField},
+		`{"serial":-0.12345678901234567890}`:                      {client.ErrUnseenField, client.ErrUnseenField},
+		`{"serial":16777217,"Number":[16777216],"by":"16777217"}`: {client.ErrUnseenField, nil},
+		`{"serial":1e-60}`:                                        {client.ErrUnseenField, nil},
+		`{"serial":1.50e3}`:                                       {nil, nil},
+		`{"undeclared":16777217,"serial":16777216}`:               {nil, nil},
+		`{"undeclared":0.10000000000000000001,"Number":[0.1]}`:    {nil, nil},
+		`{"undeclared":1e999999999,"serial":1}`:                   {nil, nil},
+	} {
+		_, narrow := updated(stored, func(*renumbered[float32]) {})
+		_, wide := updated(stored, func(*renumbered[float64]) {})
+		if !errors.Is(narrow, want[0]) || !errors.Is(wide, want[1]) {
+			t.Errorf("%s: a float32 gives %v, and a float64 %v", stored, narrow, wide)
+		}
+	}
+	if _, err := updated(`{"serial":16777217}`, func(r *renumbered[float32]) { r.Number[0] = 7 }); err != nil {
+		t.Errorf("replacing the number gives %v", err)
+	}
+}
+
 // A seal reads only an object with an ID.
 type seal struct{ ID string }
 

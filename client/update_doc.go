@@ -114,7 +114,7 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 	patch, err := marshal(changed)
 	if err != nil || string(patch) == "{}" { // as when a nil map has only been made
 		return nil, err
-	} else if keepsRounded(whole.stored, whole.before, patch) {
+	} else if writesRounded(whole.stored, whole.before, patch, recode[T]) {
 		return nil, fmt.Errorf("%s: a number would be stored rounded: %w", doc.Key, ErrUnseenField)
 	}
 	return patch, nil
