@@ -42,7 +42,11 @@ func (c *Core) CaughtUpAt(now time.Time, age time.Duration) (at time.Time, recen
 }
 
 // SurelyInTouchAt returns a time, no later than one that CaughtUpAt gave, before which no cut from the majority can have begun.
+// The edits that the majority had told of by then have all been delivered.
 func (c *Core) SurelyInTouchAt(caughtUpAt time.Time) time.Time {
+	if c.members > 1 && !c.deliveredAt.IsZero() && c.deliveredAt.Before(caughtUpAt) {
+		caughtUpAt = c.deliveredAt
+	}
 	direct := 1
 	for _, l := range c.links {
 		if !l.heardAt.Add(-l.delay.latest).Before(caughtUpAt) {
@@ -53,6 +57,31 @@ func (c *Core) SurelyInTouchAt(caughtUpAt time.Time) time.Time {
 		return caughtUpAt
 	}
 	return caughtUpAt.Add(-Hearsay(c.Round, c.Timeout))
+}
+
+// summaries says when some of a link's summaries were sent.
+type summaries struct {
+	lastAt      time.Time
+	awaited     debt      // one that named edits which this member lacked
+	deliveredAt time.Time // the latest whose edits it is known to have
+}
+
+// noteDelivered moves deliveredAt on, given the durable clock at the end of a round.
+func (c *Core) noteDelivered(clock causal.Clock) {
+	for _, l := range c.links {
+		if s := &l.summaries; clock.CoversAll(s.awaited.edits) {
+			s.deliveredAt, s.awaited = s.awaited.at, debt{l.ahead.Beyond(clock), s.lastAt}
+			if len(s.awaited.edits) == 0 {
+				s.deliveredAt = s.lastAt
+			}
+		}
+	}
+	at := c.majoritySentAt(latenessHops, func(l *link) time.Time { return l.summaries.deliveredAt.Add(l.delay.latest) })
+	if c.deliveredAt.IsZero() {
+		c.deliveredAt = c.now
+	} else if at.After(c.deliveredAt) {
+		c.deliveredAt = at
+	}
 }
 
 // Hearsay is how long a neighbour goes on speaking for the members beyond it: until it has noticed their silence, and that news has spread.

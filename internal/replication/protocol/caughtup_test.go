@@ -27,3 +27,34 @@ func TestAMemberThatWasPausedIsNotCaughtUp(t *testing.T) {
 		t.Error("it stays behind")
 	}
 }
+
+func TestAMemberIsInTouchOnlyAsOfTheSummariesWhoseEditsItHas(t *testing.T) {
+	r := newRig(t)
+	for peer := causal.MemberID(2); peer <= rigMembers; peer++ {
+		r.connect(peer, Status{Thin: true}, nil) // whose edits count as no arrears
+	}
+	made := causal.Dot{Origin: causal.NewOrigin(2, 1)}
+	round := func() time.Time {
+		for peer := range r.peers {
+			r.hear(peer, Message{Summary: &Summary{Clock: causal.Clock{made.Origin: made.Counter}.Dots()}})
+		}
+		r.pass(r.Round)
+		at, _ := r.CaughtUpAt(r.at, r.Timeout)
+		return r.SurelyInTouchAt(at)
+	}
+	round()
+	round()
+	made.Counter++
+	for toldAt, i := r.at, 0; i < 3; i++ {
+		if at := round(); !at.Before(toldAt) {
+			t.Errorf("it lacks an edit, and is in touch as of %s after it was told of that", at.Sub(toldAt))
+		}
+	}
+	for i := range 5 { // it now stays one edit behind, and the first round ends its wait for the old summary
+		r.clock.Raise(made)
+		made.Counter++
+		if at := round(); i > 0 && r.at.Sub(at) > 2*r.Round {
+			t.Errorf("it has all but the latest edit, and was last in touch %s ago", r.at.Sub(at))
+		}
+	}
+}

@@ -71,6 +71,8 @@ type Core struct {
 	nodeState       NodeState
 	joining, halted bool
 	absence         *absence // nil unless it may lack what it missed in one
+	// deliveredAt is when a majority had sent summaries whose edits have all been delivered, or else the time of the first round.
+	deliveredAt time.Time
 
 	dialer  dialer
 	hedges  hedges

@@ -23,6 +23,7 @@ type link struct {
 	lag              lag
 	lateness         Lateness
 	heardAt          time.Time // its last message
+	summaries        summaries
 	sparedAt         time.Time // when it asked that its line be spared
 
 	// How the link is doing.

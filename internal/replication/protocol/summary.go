@@ -62,6 +62,7 @@ func (c *Core) endRound(e Round) {
 		c.judgeLag(l, e.Clock)
 	}
 	c.arrears.endRound(e.Clock, e.Received)
+	c.noteDelivered(e.Clock)
 	if r.clock == nil { // the first round's edits are all that the disk holds
 		r.clock = e.Clock
 	}
@@ -90,7 +91,7 @@ func (c *Core) forgetRetired() {
 	}
 	awaited := []causal.Clock{c.repair.overdue, c.round.installed, c.round.untaken}
 	for _, l := range c.links {
-		awaited = append(awaited, l.ahead, l.watermark, l.level, l.missed, l.lag.lastRound, l.lag.oldest)
+		awaited = append(awaited, l.ahead, l.watermark, l.level, l.missed, l.lag.lastRound, l.lag.oldest, l.summaries.awaited.edits)
 	}
 	for _, d := range c.arrears.debts {
 		awaited = append(awaited, d.edits)
@@ -162,7 +163,7 @@ func (c *Core) hearWatermark(l *link, s *Summary) {
 // hearSummary compares the peer's clock and watermark with this member's clock. Entries for retired origins have been left out.
 func (c *Core) hearSummary(l *link, s *Summary) {
 	first, stable := l.ahead == nil, c.Replica.Watermark()
-	if first {
+	if l.summaries.lastAt = c.now.Add(-l.delay.latest); first {
 		l.ahead, l.watermark = causal.Clock{}, causal.Clock{}
 	}
 	for _, d := range s.Watermark {
