@@ -131,6 +131,7 @@ func (e *Edge) start() error {
 		st.distrustDisk()
 	}
 	st.Stale, st.Owner = st.Stale && !e.opts.AcceptStaleData, owner{e.opts.Name, e.opts.Cluster}
+	st.AcceptedStale = st.AcceptedStale || e.opts.AcceptStaleData
 	e.lastRunBegan = st.Began
 	e.pendingBytes.Store(e.weighPending(st))
 	e.link.calendar.Hear(time.UnixMicro(max(int64(st.Began), st.cursor.current.UnixMicro())))

@@ -78,7 +78,9 @@ func (e *Edge) givenUpReceipts(commit wire.Commit) causal.Clock {
 func (p *pull) installed(b *db.Batch, commit wire.Commit) (state, error) {
 	e, st := p.e, p.e.state.Load()
 	next := *st
-	if err := e.noteCommit(b, &next, commit); err != nil {
+	if st.Stale && !p.refilling { // checkSource has not judged this parent
+		return next, errRestart
+	} else if err := e.noteCommit(b, &next, commit); err != nil {
 		return next, err
 	}
 	e.noteEnded(b, b.Changed, st.outbox, next.outbox)

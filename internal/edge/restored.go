@@ -6,14 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
+	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -104,25 +106,68 @@ func (e *Edge) heed(ctx context.Context, session engine.Session, err error) {
 	e.heeded.Store(e.updateMeta(ctx, change) == nil)
 }
 
-// hearParents runs once after a start. The disk's other life may have moved to another parent, whose receipts the pull cannot bring
-// while its own parent is down or cut off. They only put retries in doubt, since an operator may have accepted that life's loss.
+// hearParents runs once after a start, until each parent has answered. The disk's other life may have moved to another parent,
+// whose receipts the pull cannot bring while its own parent is down or cut off.
 func (e *Edge) hearParents() {
-	defer e.link.endHearing()
-	if e.state.Load().unready() == nil { // or else checkSource asks them
-		known, own := wire.Known{Started: true}, e.link.state().address
-		e.peek(func() { known.Clock = e.clock.Clone() })
-		others := slices.DeleteFunc(slices.Clone(e.opts.Parents), func(address string) bool { return address == own })
-		e.askPolicies(e.ctx, others, known, func(_ int, said wire.Policy) {
-			var receipts []wire.Receipt
-			for stream, made := range said.Receipts {
-				receipts = append(receipts, wire.Receipt{Stream: stream, Made: made})
-			}
-			if len(receipts) > 0 {
-				_ = e.heedReceipts(e.ctx, receipts, (*meta).doubtRetries) // a disk that refuses this takes no retry either
-			}
-		})
+	var asked, heard sync.WaitGroup
+	st := e.state.Load()
+	if st.unready() == nil || st.AcceptedStale { // or else checkSource asks them
+		for _, address := range e.opts.Parents {
+			asked.Add(1)
+			heard.Go(func() { e.hearParent(address, sync.OnceFunc(asked.Done)) })
+		}
 	}
+	asked.Wait()
 	<-e.link.greeting.Done()
+	e.link.endHearing()
+	if heard.Wait(); st.AcceptedStale && e.ctx.Err() == nil {
+		_ = e.updateMeta(e.ctx, func(m *meta) { m.AcceptedStale = false }) // or the next start does
+	}
+}
+
+// hearParent returns once the disk has every write that a parent knows of, or is known to be stale. It calls asked after each try.
+// If an operator has accepted a loss, the parent's receipts only put retries in doubt.
+func (e *Edge) hearParent(address string, asked func()) {
+	defer asked()
+	for pause, doubted := retryMin, false; ; pause = nextRetry(pause) {
+		if link := e.link.state(); link.address == address && link.following { // its pull has brought them
+			return
+		} else if link.address != address && e.state.Load().unready() == nil {
+			switch lacking, err := e.askReceipts(address); {
+			case err != nil:
+			case len(lacking) == 0:
+				return
+			case !e.state.Load().AcceptedStale:
+				if e.heedReceipts(e.ctx, lacking, (*meta).distrustDisk) == nil {
+					e.link.restart()
+					return
+				}
+			case !doubted:
+				doubted = e.heedReceipts(e.ctx, lacking, (*meta).doubtRetries) == nil
+			}
+		}
+		if asked(); !signal.Sleep(e.ctx, pause) {
+			return
+		}
+	}
+}
+
+// askReceipts returns a parent's receipts for operations that the disk never wrote. One that has no such call gives none.
+func (e *Edge) askReceipts(address string) (lacking []wire.Receipt, _ error) {
+	known := wire.Known{Started: true}
+	e.peek(func() { known.Clock = e.clock.Clone() })
+	said, err := e.askPolicy(e.ctx, address, known)
+	if err != nil && refusalOf(err).Status != http.StatusNotFound {
+		return nil, err
+	}
+	for id, made := range said.Receipts {
+		if s, err := readStream(e.db.Tree, id); err != nil {
+			return nil, err
+		} else if made > s.last {
+			lacking = append(lacking, wire.Receipt{Stream: id, Made: made})
+		}
+	}
+	return lacking, nil
 }
 
 // heedReceipts makes a change if a parent has a receipt for operations that the disk never wrote.

@@ -45,6 +45,8 @@ type meta struct {
 	FirstSource string `json:"first_source,omitempty"`
 	// Stale says that the view lacks writes that the edge has acknowledged. No record may be read before the next install.
 	Stale bool `json:"stale,omitempty"`
+	// AcceptedStale says that an operator has let the edge answer though it may lack writes. It ends once no parent has any that it lacks.
+	AcceptedStale bool `json:"accepted_stale,omitempty"`
 	// Disk is that of the parent's last hello.
 	Disk uint64 `json:"disk"`
 	// Installed has the prefixes whose records are in the view.

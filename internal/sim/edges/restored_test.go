@@ -157,3 +157,87 @@ func TestAnEdgeThatWasRefilledAcrossACutAnswersAfterARestart(t *testing.T) {
 		y.atQuarry().want(wagon, "shown")
 	})
 }
+
+// bootOldImage has the quarry write at b during a cut from a, and boots it from an earlier image with only some members in reach.
+func (y yard) bootOldImage(reach ...*sim.Member) {
+	seen := y.atQuarry().put(wagon, "old", "")
+	y.settle()
+	y.atQuarry().want(wagon, "old")
+	image := y.quarry.Disk.Image()
+	y.Partition(y.a)
+	y.quarry.MoveTo(y.b)
+	y.Rounds(3)
+	y.atQuarry().put(wagon, "new", seen)
+	_, err := y.atQuarry().addOnce("job")
+	y.Must(err)
+	y.Rounds(3)
+	y.at(y.b).wantCount(1)
+	y.quarry.PowerCut(0)
+	y.quarry.Reach(reach...)
+	y.quarry.Restore(image)
+}
+
+func (y yard) wantNoOldAnswer() {
+	y.T.Helper()
+	if item, err := y.atQuarry().Get(y.T.Context(), wagon); err == nil && string(item.Siblings[0].Value) != "new" {
+		y.T.Errorf("it shows %s", item.Siblings[0].Value)
+	}
+	if _, err := y.atQuarry().addOnce("job"); err == nil {
+		y.T.Error("the retry was made again")
+	}
+}
+
+func TestAnEdgeOnAnOldImageAnswersNothingOnceItsOtherParentIsInReach(t *testing.T) {
+	for name, rounds := range map[string]int{"at the start": 0, "a second later": 1, "two minutes later": 120} {
+		t.Run(name, func(t *testing.T) {
+			story(t, func(y yard) {
+				if rounds == 0 {
+					y.bootOldImage(y.a, y.b)
+				} else {
+					y.bootOldImage(y.a)
+					y.at(y.a).put("wagon/8", "which b lacks", "")
+					y.Rounds(rounds)
+					y.quarry.Reach(y.a, y.b)
+					y.Rounds(5)
+				}
+				y.wantNoOldAnswer()
+				y.quarry.Reach(y.a)
+				y.quarry.Restart()
+				y.wantNoOldAnswer()
+				y.quarry.Reach(y.a, y.b)
+				y.Heal()
+				y.settle()
+				y.everywhere(func(c crew) { c.wantCount(1); c.want(wagon, "new") })
+			})
+		})
+	}
+}
+
+func TestAnAcceptedLossLastsOnlyUntilTheEdgeHasCaughtUp(t *testing.T) {
+	story(t, func(y yard) {
+		y.bootOldImage(y.a, y.b)
+		for _, accept := range []bool{true, false} {
+			y.quarry.Options.AcceptStaleData = accept
+			y.quarry.Restart()
+			y.Rounds(10)
+			y.atQuarry().want(wagon, "old")
+		}
+		y.Heal()
+		y.settle()
+		y.Rounds(5)
+		y.atQuarry().put("wagon/8", "which syncs the disk", "")
+		y.settle()
+		image := y.quarry.Disk.Image()
+		y.Partition(y.a)
+		y.quarry.MoveTo(y.b)
+		y.Rounds(3)
+		y.atQuarry().add(1)
+		y.Rounds(3)
+		y.quarry.PowerCut(0)
+		y.quarry.Reach(y.a, y.b)
+		y.quarry.Restore(image)
+		if doc, err := y.atQuarry().GetDoc(y.T.Context(), stock); err == nil && string(doc.Doc) != `{"n":2}` {
+			y.T.Errorf("it takes another old image for the loss that was accepted, and shows %s", doc.Doc)
+		}
+	})
+}
