@@ -63,9 +63,63 @@ func TestGoWritesBackNoStringThatItsTypeHasChanged(t *testing.T) {
 }
 
 func TestGoCopiesNoRoundedNumberFromAKeyThatItsTypeRespells(t *testing.T) {
-	bugtest.ExpectFailure(t, "Signal6b", `it sent .*9007199254740992`, func(t *testing.T) {
-		type yard struct{ Km map[fitness]float64 }
-		sent, err := goPatch(t, `{"Km":{"worn":9007199254740993}}`, func(y *yard) { y.Km["fit"] = y.Km["other"] })
+	type yard struct{ Km map[fitness]float64 }
+	sent, err := goPatch(t, `{"Km":{"worn":9007199254740993}}`, func(y *yard) { y.Km["fit"] = y.Km["other"] })
+	if !errors.Is(err, client.ErrUnseenField) {
+		t.Errorf("it sent %s, and returned %v", sent, err)
+	}
+}
+
+// A price is written with two decimals.
+type price float64
+
+func (p price) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%.2f", float64(p)), nil }
+
+func TestGoCopiesNoNumberThatItsTypeMovesAndRoundsByItsOwnRule(t *testing.T) {
+	bugtest.ExpectFailure(t, "Dusk5b", `it sent .*1\.23\b`, func(t *testing.T) {
+		type yard struct{ Fee map[fitness]price }
+		sent, err := goPatch(t, `{"Fee":{"worn":1.234}}`, func(y *yard) { y.Fee["fit"] = y.Fee["other"] })
+		if !errors.Is(err, client.ErrUnseenField) {
+			t.Errorf("it sent %s, and returned %v", sent, err)
+		}
+	})
+}
+
+func TestGoChangesAMapsKeyBesideAnUnreadableConflictInAnotherCase(t *testing.T) {
+	bugtest.ExpectFailure(t, "Ticket2b", `is stored as "A"`, func(t *testing.T) {
+		type yard struct{ Bays map[string]int }
+		const stored = `{"Bays":{"a":1}},"conflicts":[{"path":"/Bays/A","values":[{"value":"shut"},{"value":3}]}]`
+		if _, err := goPatch(t, stored, func(y *yard) { y.Bays["a"] = 2 }); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// A seal reads only an object with an ID.
+type seal struct{ ID string }
+
+func (s *seal) UnmarshalJSON(text []byte) error {
+	type plain seal
+	if err := json.Unmarshal(text, (*plain)(s)); err != nil || s.ID != "" {
+		return err
+	}
+	return errors.New("no ID")
+}
+
+// A van is written as a storedVan, whose name for the seal is not its own.
+type (
+	van       struct{ Seal seal }
+	storedVan struct {
+		Seal seal `json:"door,omitzero"`
+	}
+)
+
+func (v van) MarshalJSON() ([]byte, error)     { return json.Marshal(storedVan(v)) }
+func (v *van) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, (*storedVan)(v)) }
+
+func TestGoDropsNoUndeclaredFieldOfAClearedStructUnderAnInventedName(t *testing.T) {
+	bugtest.ExpectFailure(t, "Signal5c", `it sent \{"door":null\}`, func(t *testing.T) {
+		sent, err := goPatch(t, `{"door":{"ID":"a","by":"jo"}}`, func(v *van) { v.Seal = seal{} })
 		if !errors.Is(err, client.ErrUnseenField) {
 			t.Errorf("it sent %s, and returned %v", sent, err)
 		}

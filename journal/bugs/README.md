@@ -278,12 +278,14 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks8: a disk that both fails its reads and turns read-only](bug-disks8-reads-fail-and-read-only.md) | 2027-01-05 | Fixed |
 | [Disks9: a member that had lost its roster acted as if it knew it](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
-| [Dusk1: An edge on an old image answers, though its other parent knows that it is old](bug-dusk1-an-old-edge-answers-though-a-parent-knows.md) | 2027-01-10 | Open |
-| [Dusk2: An edge on an old image repeats a retry if its other parent missed its first call](bug-dusk2-the-other-parent-is-asked-once.md) | 2027-01-10 | Open |
+| [Dusk1: An edge on an old image answers, though its other parent knows that it is old](bug-dusk1-an-old-edge-answers-though-a-parent-knows.md) | 2027-01-10 | Fixed |
+| [Dusk2: An edge on an old image repeats a retry if its other parent missed its first call](bug-dusk2-the-other-parent-is-asked-once.md) | 2027-01-10 | Fixed |
 | [Dusk3: Go's UpdateDoc dropped the undeclared fields of a cleared struct that shadows a field](bug-dusk3-a-shadowed-field-hid-a-struct.md) | 2027-01-10 | Fixed |
 | [Dusk4: Go's UpdateDoc dropped the undeclared fields of a cleared struct that has a default](bug-dusk4-a-default-hid-a-cleared-struct.md) | 2027-01-10 | Fixed |
-| [Dusk5: Go's Update stores a rounded number that its type reads from another name](bug-dusk5-a-number-under-a-former-name.md) | 2027-01-10 | Open |
-| [Dusk6: A sound row stops an import under a header that has a digit](bug-dusk6-a-sound-row-under-a-header-with-a-digit.md) | 2027-01-10 | Open |
+| [Dusk5: Go's Update stores a rounded number that its type reads from another name](bug-dusk5-a-number-under-a-former-name.md) | 2027-01-10 | Fixed |
+| [Dusk5b: Go's updates miss a number that their type moves, and rounds by its own rule](bug-dusk5b-a-number-that-its-type-moves-and-rounds.md) | 2027-01-10 | Open |
+| [Dusk6: A sound row stops an import under a header that has a digit](bug-dusk6-a-sound-row-under-a-header-with-a-digit.md) | 2027-01-10 | Fixed |
+| [Dusk6b: A sound row of codes stops an import under a header that has a digit](bug-dusk6b-a-row-that-could-be-a-header.md) | 2027-01-10 | Open |
 | [Edge1: A watch missed the delete of the edge's own write](bug-edge1-watch-misses-a-delete.md) | 2027-01-09 | Fixed |
 | [Edge10: One bad byte in an edge's log ended its sessions](bug-edge10-bad-byte-ends-sessions.md) | 2027-01-09 | Fixed |
 | [Edge11: The export of a running edge found damage that was not there](bug-edge11-export-finds-false-damage.md) | 2027-01-09 | Fixed |
@@ -716,11 +718,13 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal4: A tab of release 2.0 made a shared store's spares useless or wrong](bug-signal4-a-tab-of-2-0-shares-the-store.md) | 2027-01-09 | Fixed |
 | [Signal5: Go's UpdateDoc changed the wrong value if its type needed a field](bug-signal5-updatedoc-and-a-type-that-validates.md) | 2027-01-09 | Fixed |
 | [Signal5b: Go's UpdateDoc dropped the undeclared fields of a cleared struct that validates](bug-signal5b-a-cleared-struct-lost-its-undeclared-fields.md) | 2027-01-09 | Fixed |
+| [Signal5c: Go's UpdateDoc drops the undeclared fields of a cleared struct whose name its outer type invents](bug-signal5c-a-cleared-struct-under-an-invented-name.md) | 2027-01-10 | Open |
 | [Signal6: Go's UpdateDoc takes a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Open |
-| [Signal6b: Go's updates miss a rounded number under a key that their type respells](bug-signal6b-a-rounded-number-under-a-respelled-key.md) | 2027-01-09 | Open |
+| [Signal6b: Go's updates miss a rounded number under a key that their type respells](bug-signal6b-a-rounded-number-under-a-respelled-key.md) | 2027-01-10 | Fixed |
 | [Signal7: Go's UpdateDoc panicked on a sound tuple](bug-signal7-a-trial-panicked-the-type.md) | 2027-01-09 | Fixed |
 | [Signal8: A revoked token could end an old disk's wait once that had any link](bug-signal8-a-link-ended-the-doubt-of-tokens.md) | 2027-01-09 | Fixed |
 | [Signal9: An edge's delete removed fields that a partial read never showed](bug-signal9-a-delete-takes-a-thinned-patch-whole.md) | 2027-01-09 | Fixed |
+| [Signal9b: Under a parent on release 2.0, an edge's delete removes fields that a partial read never showed](bug-signal9b-a-2-0-home-takes-a-thinned-patch-whole.md) | 2027-01-10 | Open |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Spur1: An edge's orphans pushed out its spares, and a write was lost](bug-spur1-orphans-push-out-spares.md) | 2027-01-09 | Fixed |
 | [Spur2: A tablet sent a save that it had set aside](bug-spur2-tablet-sends-a-save-set-aside.md) | 2027-01-09 | Fixed |
@@ -791,9 +795,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Thaw1: An edit that replaced a write of one life removes the other life's](bug-thaw1-removal-meets-the-other-life.md) | 2027-01-09 | Open |
 | [Thaw2: A member with an old disk listed its edges for a revoked token](bug-thaw2-revoked-token-lists-edges.md) | 2027-01-09 | Fixed |
 | [Ticket1: Go's UpdateDoc refused to change a quoted 5 to 15](bug-ticket1-a-quoted-number-could-not-be-changed.md) | 2027-01-09 | Fixed |
-| [Ticket10: A CSV's count is doubled at a member that is behind on a slow line](bug-ticket10-import-behind-a-slow-line.md) | 2027-01-09 | Open |
+| [Ticket10: A CSV's count is doubled at a member that is behind on a slow line](bug-ticket10-import-behind-a-slow-line.md) | 2027-01-10 | Fixed |
 | [Ticket11: The runbook's line revoked the operator's token, and left the leaked one](bug-ticket11-the-operators-token-went-first.md) | 2027-01-10 | Fixed |
 | [Ticket2: A conflict in a map's key `A` made Go's UpdateDoc refuse a change to `a`](bug-ticket2-a-conflict-blocked-a-key-in-another-case.md) | 2027-01-09 | Fixed |
+| [Ticket2b: A conflict in a map's key `A` that its type cannot read makes Go's UpdateDoc refuse a change to `a`](bug-ticket2b-an-unreadable-conflict-in-another-case.md) | 2027-01-10 | Open |
 | [Ticket3: Go's Update took a default for a rounded number](bug-ticket3-a-default-was-taken-for-a-rounded-number.md) | 2027-01-09 | Fixed |
 | [Ticket4: Go's Update stored a rounded number beside an undeclared one](bug-ticket4-an-undeclared-number-hid-a-rounded-one.md) | 2027-01-09 | Fixed |
 | [Ticket5: Go's UpdateDoc took quadratic time if its type needed a field](bug-ticket5-trials-took-quadratic-time.md) | 2027-01-09 | Fixed |

@@ -10,4 +10,4 @@
 
 **Test.** `TestATabOfRelease2IsShutOutOfAStoreThatThisOneHasOpened`, `TestATabletOpensAStoreOfRelease2ThatIsOverItsQuota`.
 
-**Cost.** An old tab throws `storage_failed` until it is reloaded, and a page cannot go back to 2.0 with its store. The first opening waits for an old tab that the browser has frozen.
+**Cost.** An old tab throws `outcome_unknown` from a save, and `storage_failed` from a read, until it is reloaded, and a page cannot go back to 2.0 with its store. The first opening waits for an old tab that the browser has frozen.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAnEdgesDeleteAfterAPartialReadLeavesWhatThatDidNotShow`.
 
-**Cost.** A home on release 2.0 still takes the whole patch, so members must be upgraded before edges, as the changelog says.
+**Cost.** A home on release 2.0 still takes the whole patch, so members must be upgraded before edges, as the changelog says. That is [Signal9b](bug-signal9b-a-2-0-home-takes-a-thinned-patch-whole.md).

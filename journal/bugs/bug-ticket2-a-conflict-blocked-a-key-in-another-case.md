@@ -10,4 +10,4 @@
 
 **Test.** `TestUpdateDocTellsAMapsKeyFromAConflictInAnotherCase`.
 
-**Cost.** One more trial. A type that cannot read that value is still refused.
+**Cost.** One more trial. A type that cannot read that value is still refused: see [Ticket2b](bug-ticket2b-an-unreadable-conflict-in-another-case.md).
