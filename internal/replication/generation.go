@@ -2,12 +2,14 @@ package replication
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
+	"depotledger.example/depot/internal/roster"
 )
 
 // Members of two generations may have different records under equal clocks, so no call passes between them.
@@ -57,7 +59,7 @@ func (g *Gossip) refuseGeneration(conn *transport.Conn, theirs uint64) error {
 	detail := binary.BigEndian.AppendUint64(nil, own)
 	if credit := g.credit(); tied(own, theirs) && credit == waiting {
 		detail = nil
-	} else if tied(own, theirs) && credit == overridden {
+	} else if tied(own, theirs) && credit == unconfirmed {
 		detail = append(detail, 0) // which release 2.0 then ignores
 	}
 	err := wire.RefusedGeneration.SendWith(conn, detail)
@@ -71,7 +73,7 @@ func (g *Gossip) hearRefusedGeneration(peer causal.MemberID, detail []byte) {
 	case 8:
 		g.hearGeneration(peer, binary.BigEndian.Uint64(detail), current)
 	case 9:
-		g.hearGeneration(peer, binary.BigEndian.Uint64(detail), overridden)
+		g.hearGeneration(peer, binary.BigEndian.Uint64(detail), unconfirmed)
 	}
 }
 
@@ -79,8 +81,8 @@ func (g *Gossip) hearRefusedGeneration(peer causal.MemberID, detail []byte) {
 type credit int
 
 const (
-	waiting    credit = iota
-	overridden        // it answers only because stale data was once accepted
+	waiting     credit = iota
+	unconfirmed        // it answers, though it may be old and some member has yet to be heard
 	current
 )
 
@@ -88,10 +90,15 @@ func (g *Gossip) credit() credit {
 	switch disk := g.NodeState.Get(); {
 	case !disk.Whole():
 		return waiting
-	case disk.Overridden:
-		return overridden
+	case disk.Unconfirmed:
+		return unconfirmed
 	}
 	return current
+}
+
+// heardAll reports whether every other member's report has come since this one started. None passes between generations. It needs mu.
+func (g *Gossip) heardAll() bool {
+	return !slices.ContainsFunc(g.roster.Members(), func(m roster.Member) bool { return m.ID != g.self && g.tracker.Stamp(m.ID).Beat == 0 })
 }
 
 // tied reports whether two generations differ only in the digest that a migration gives them, which does not say which is later.

@@ -216,6 +216,9 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 	}
 	g.reviewDebuts(before)
 	if g.trust.poll = (stability.Poll{}); before.Whole() {
+		if before.Unconfirmed && g.heardAll() {
+			g.NodeState.Change(func(disk *nodestate.State) { disk.Unconfirmed = false })
+		}
 		return
 	}
 	e := nodestate.Evidence{Cover: g.Replica.Origins().With(clock), Poll: g.tracker.Poll(clock)}
@@ -234,7 +237,7 @@ func (g *Gossip) judgeDisk(clock causal.Clock) {
 		g.NodeState.Change(func(disk *nodestate.State) {
 			replaced := disk.Replaced()
 			if disk.Review(e); replaced {
-				disk.Explained, disk.ExplainedAt = own, disk.Lineage()
+				disk.Explained, disk.ExplainedAt, disk.Unconfirmed = own, disk.Lineage(), !g.heardAll()
 			}
 		})
 		g.trust.caughtUp, g.trust.excused = g.trust.caughtUp || before.Stale != "" && before.Stale != nodestate.Founding, nil

@@ -76,14 +76,19 @@ func (r *Roster) Revokes(c causal.Context) bool {
 
 // Lacking returns the facts of another roster that r lacks, and that hold whatever else was lost with them: admissions,
 // later addresses, forced removals and revoked tokens. A drain relies on the disk that took its edits, so it must be run again.
+// A member that has come and drained unknown to r is left out, or it would be waited for.
 func (r *Roster) Lacking(other *Roster) (facts []Fact) {
+	passedBy := func(id causal.MemberID) bool {
+		_, known := r.all[id]
+		return !known && other.Removed(id) && !other.Forced(id)
+	}
 	for _, m := range other.All() {
-		if _, known := r.all[m.ID]; !known {
+		if _, known := r.all[m.ID]; !known && !passedBy(m.ID) {
 			facts = append(facts, Fact{Admitted: &m})
 		}
 	}
 	for id, move := range other.moves {
-		if own, moved := r.moves[id]; !moved || own.Number < move.Number {
+		if own, moved := r.moves[id]; (!moved || own.Number < move.Number) && !passedBy(id) {
 			facts = append(facts, Fact{Moved: &move})
 		}
 	}

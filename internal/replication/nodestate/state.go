@@ -66,6 +66,9 @@ type State struct {
 	// Adopted are the own origins that it came with, or has since first heard of from a peer. It can hold no second life of those.
 	Overridden bool            `json:"overridden,omitempty"`
 	Adopted    []causal.Origin `json:"adopted,omitempty"`
+	// Unconfirmed says that the disk began to answer without word from every member, and has not had that since.
+	// So its generation may not be the cluster's.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Met are the members that a stale disk has linked with during its wait, and BeforeMeeting is its clock before the first.
 	// That also covers the edits of a member that was removed by force, once a peer that knows so is seen to hold them.
 	Met           []causal.MemberID `json:"met,omitempty"`

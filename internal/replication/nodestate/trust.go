@@ -120,6 +120,7 @@ func (s *State) Accept(retention time.Duration) {
 		s.Stability.Wary = retention
 	}
 	s.doubtRetries()
+	s.Unconfirmed = s.Unconfirmed || s.Replaced()
 	s.WaitingSince, s.BeyondLog, s.Overridden = 0, false, s.Overridden || s.Replaced()
 	s.Stale, s.LogHeld, s.Refill, s.Refused, s.Floor, s.Mended = "", nil, false, false, nil, s.Began
 	s.Met, s.BeforeMeeting = nil, nil
