@@ -35,7 +35,8 @@ func (r *restState) count(changes, installs, entries uint64) {
 // It is called each round, with the log position after which even stable edits should be kept.
 func (c *Collector) Reclaim(keepAfter uint64) {
 	eng, rest := c.eng, &c.rest
-	const roundsToRest, changesMin = 3, 64
+	// A compaction frees most once the edits are stable. But a member that is away would put that off for days.
+	const roundsToRest, roundsToAwaitStable, changesMin = 3, 60, 64
 	stable := eng.Watermark()
 	clock := eng.Clock()
 	allStable := stable.CoversAll(clock)
@@ -56,7 +57,7 @@ func (c *Collector) Reclaim(keepAfter uint64) {
 	switch {
 	case !resting || !sound:
 		return
-	case allStable && rest.churn >= max(changesMin, eng.Store().Entries()/4):
+	case (allStable || rest.rounds >= roundsToAwaitStable) && rest.churn >= max(changesMin, eng.Store().Entries()/4):
 		rest.churn = 0
 	case full && rest.churn > 0 && rest.compactedFull != rest.changes: // a few changes may have left much garbage
 		rest.compactedFull = rest.changes

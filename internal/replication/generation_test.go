@@ -17,11 +17,11 @@ func TestAnOldBackupNeverOutranksItsClusterByItsDigest(t *testing.T) {
 		"the higher of two whole disks":             {high, low, current, current, false},
 		"a later generation calls":                  {high, later, current, caller, true},
 		"an earlier one refuses an old disk":        {later, high, waiting, current, false},
-		"a member is refused by an accepted backup": {low, high, current, overridden, false},
-		"an accepted backup is refused by a member": {high, low, overridden, current, true},
-		"an accepted backup is called by another":   {low, high, overridden, caller, false},
-		"the lower of two accepted backups":         {low, high, overridden, overridden, true},
-		"the higher of two accepted backups":        {high, low, overridden, overridden, false},
+		"a member is refused by an accepted backup": {low, high, current, unconfirmed, false},
+		"an accepted backup is refused by a member": {high, low, unconfirmed, current, true},
+		"an accepted backup is called by another":   {low, high, unconfirmed, caller, false},
+		"the lower of two accepted backups":         {low, high, unconfirmed, unconfirmed, true},
+		"the higher of two accepted backups":        {high, low, unconfirmed, unconfirmed, false},
 	} {
 		if got := givesWay(c.own, c.theirs, c.ownCredit, c.theirCredit); got != c.want {
 			t.Errorf("%s: it gives way: %t", name, got)

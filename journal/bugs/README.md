@@ -582,6 +582,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial1: The context of a partial read removed a field that it had not shown](bug-partial1-context-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Partial2: An increment of a very large document lost the earlier ones](bug-partial2-increment-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Fixed |
+| [Pledge1: A quiet store stayed at twice its size while a member was away](bug-pledge1-a-quiet-store-keeps-its-garbage.md) | 2027-01-10 | Fixed |
 | [Points1: A data race at the start of a removed member](bug-points1-race-at-a-removed-members-start.md) | 2027-01-09 | Fixed |
 | [Preload1: The judge took a salvage's delete for an invented edit](bug-preload1-salvage-of-an-unrecorded-key.md) | 2027-01-09 | In force |
 | [Probe1: A key refused every write after release 2.0 had taken a joined context](bug-probe1-a-copied-span-refused-every-context.md) | 2027-01-09 | Fixed |
@@ -918,6 +919,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View9b: The feed listed an edge's write again once its first making had left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Fixed |
 | [Vow1: An edge on an old image repeats a retry while one parent is down](bug-vow1-greeting-ends-with-one-parent.md) | 2027-01-09 | Fixed |
 | [Vow2: A block in capitals missed some names](bug-vow2-block-and-case.md) | 2027-01-09 | Fixed |
+| [Works1: A backup that had excused the sound member could outrank it](bug-works1-an-excused-backup-outranks-its-cluster.md) | 2027-01-10 | Fixed |
+| [Works2: A member that had once accepted stale data ranked as an old disk for good](bug-works2-an-accepted-disk-ranks-low-for-good.md) | 2027-01-10 | Fixed |
+| [Works3: An import of a backup of 1.0 waits for increments that 1.0 later folded](bug-works3-an-import-waits-for-folded-increments.md) | 2027-01-10 | Open |
+| [Works4: A salvage admitted a depot that had been closed, and waited for it](bug-works4-a-salvage-admits-a-closed-depot.md) | 2027-01-10 | Fixed |
 | [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
 | [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |
 | [Wreck3: A batch that waited for an edge was never entered](bug-wreck3-batch-waits-for-an-edge-for-good.md) | 2027-01-09 | Fixed |

@@ -1,0 +1,24 @@
+package stories
+
+import (
+	"testing"
+
+	"depotledger.example/depot/internal/sim"
+)
+
+func TestAQuietStoreDropsReplacedValuesWhileAMemberIsAway(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		fill(a, 0, stocked)
+		settle(c)
+		c.Rounds(10)
+		before := a.Status().StoreBytes
+		away.PowerCut()
+		fill(a, 0, stocked)
+		c.Rounds(100)
+		for _, m := range []*sim.Member{a, b} {
+			check(c, m.Status().StoreBytes < before*16/10, "the store of %s has grown from %d to %d bytes", m, before, m.Status().StoreBytes)
+		}
+	})
+}
