@@ -18,16 +18,18 @@ import (
 // Tombstones returns how many tombstones are still kept. Once there are hundreds,
 // the answer may be some seconds old.
 func (c *Collector) Tombstones() int {
-	const restFactor = 100
-	n, _ := c.tombstones.get(c.eng, c.eng.Garbage().Changes(), restFactor, c.eng.Store().QueueLength)
+	// A count that took longer than this for each entry has met a pause or a stalled disk, which says nothing of the next.
+	const entryCostMax = time.Microsecond
+	work := func(n int, took time.Duration) time.Duration { return min(took, time.Duration(n)*entryCostMax) }
+	n, _ := c.tombstones.get(c.eng, c.eng.Garbage().Changes(), work, c.eng.Store().QueueLength)
 	return n
 }
 
 // DeletedCounters returns how many deleted documents are kept for good for their running sums, once that is known.
 // It takes a pass over all the documents, so in a large store the answer may be a day old.
 func (c *Collector) DeletedCounters() (_ int, known bool) {
-	const restFactor = 100 // and a pass itself mostly rests
-	return c.deletedCounters.get(c.eng, c.eng.Log().Head()+c.eng.Installs(), restFactor, c.countDeletedCounters)
+	work := func(_ int, took time.Duration) time.Duration { return took } // and a pass itself mostly rests
+	return c.deletedCounters.get(c.eng, c.eng.Log().Head()+c.eng.Installs(), work, c.countDeletedCounters)
 }
 
 func (c *Collector) countDeletedCounters() (n int, _ error) {
@@ -76,10 +78,11 @@ type lazyCount struct {
 }
 
 // get returns the latest count. If there have been changes since, and it has rested, it begins another, and waits briefly for that.
-func (t *lazyCount) get(eng *engine.Engine, changes uint64, restFactor time.Duration, count func() (int, error)) (_ int, known bool) {
-	const few, quick, restMin = 300, 5 * time.Millisecond, 10 * time.Second
+// It rests in proportion to the part of the last count's time that work returns.
+func (t *lazyCount) get(eng *engine.Engine, changes uint64, work func(n int, took time.Duration) time.Duration, count func() (int, error)) (_ int, known bool) {
+	const few, quick, restMin, restFactor = 300, 5 * time.Millisecond, 10 * time.Second, 100
 	t.mu.Lock()
-	known, due := t.known, time.Since(t.at) > max(restMin, restFactor*t.cost) || t.n < few && t.cost < quick
+	known, due := t.known, time.Since(t.at) > max(restMin, restFactor*work(t.n, t.cost)) || t.n < few && t.cost < quick
 	t.mu.Unlock()
 	if (!known || t.changes.Load() != changes) && due && t.counting.CompareAndSwap(false, true) && eng.Enter() == nil {
 		counted := make(chan struct{})

@@ -740,6 +740,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stall5: A state delta began again if its asker had many edits of its own](bug-stall5-lease-of-a-busy-asker.md) | 2027-01-09 | Fixed |
 | [Stall7: A request with large headers is closed with no answer if it gets no turn](bug-stall7-large-header-with-no-turn.md) | 2027-01-09 | Fixed |
 | [Stall8: The recorder's members miss the bound after `stock`](bug-stall8-slow-agreement-after-stock.md) | 2027-01-09 | In force |
+| [Steady1: One stalled count left status with an old number of tombstones](bug-steady1-a-stalled-count-of-tombstones.md) | 2027-01-10 | Fixed |
 | [Stop1: A session that met a clean stop made the disk stale](bug-stop1-a-stop-spoils-a-session.md) | 2027-01-09 | Fixed |
 | [Store1: A bad inode of the log's newest window file stopped every start](bug-store1-bad-inode-of-the-last-window-file.md) | 2027-01-09 | Fixed |
 | [Store2: A bad inode of an edge's marker stopped every start](bug-store2-bad-inode-of-a-marker.md) | 2027-01-09 | Fixed |
