@@ -54,7 +54,7 @@ func (c Counter) MarshalJSON() ([]byte, error) {
 
 // markRead tells each Counter in v its field, even one that decoding has passed over because it is absent or in conflict.
 func markRead(v reflect.Value) {
-	editCounters(v, "/", func(c *Counter, field string) { c.field = field })
+	counterEditor{edit: func(c *Counter, field string) { c.field = field }, inPlace: true}.walk(v, "/")
 }
 
 // encodedFields returns those of a struct that JSON may have.
@@ -83,32 +83,58 @@ func withoutZeroCounts(v reflect.Value) reflect.Value {
 }
 
 func editedCopy(v reflect.Value, field string, edit func(*Counter, string)) reflect.Value {
-	c := reflect.New(v.Type()).Elem()
-	c.Set(v)
-	editCounters(c, field, edit)
+	c := shallowCopy(v)
+	counterEditor{edit: edit}.walk(c, field)
 	return c
 }
 
-// editCounters calls edit with each Counter outside an array, and a name for its field that no other field has.
-// It copies whatever v shares before it changes that.
-func editCounters(v reflect.Value, field string, edit func(*Counter, string)) {
+func shallowCopy(v reflect.Value) reflect.Value {
+	c := reflect.New(v.Type()).Elem()
+	c.Set(v)
+	return c
+}
+
+// A counterEditor calls edit with each Counter outside an array, and a name for its field that no other field has.
+type counterEditor struct {
+	edit func(*Counter, string)
+	// inPlace keeps the pointers and maps, which the caller's type may have in other fields too. Otherwise they are copied first.
+	inPlace bool
+}
+
+// walk reports whether v has any Counter.
+func (e counterEditor) walk(v reflect.Value, field string) (found bool) {
 	switch kind := v.Kind(); {
 	case kind == reflect.Struct && v.Type() == reflect.TypeFor[Counter]() && v.CanSet():
-		edit(v.Addr().Interface().(*Counter), field)
+		e.edit(v.Addr().Interface().(*Counter), field)
+		return true
 	case kind == reflect.Struct:
 		for i, f := range encodedFields(v) {
-			editCounters(f, fmt.Sprint(field, "/", i), edit)
+			found = e.walk(f, fmt.Sprint(field, "/", i)) || found
 		}
 	case !v.CanSet() || v.IsZero():
 	case kind == reflect.Pointer:
-		v.Set(editedCopy(v.Elem(), field, edit).Addr())
-	case kind == reflect.Interface:
-		v.Set(editedCopy(v.Elem(), field, edit))
-	case kind == reflect.Map:
-		c := reflect.MakeMapWithSize(v.Type(), v.Len())
-		for entries := v.MapRange(); entries.Next(); {
-			c.SetMapIndex(entries.Key(), editedCopy(entries.Value(), fmt.Sprintf("%s/%#v", field, entries.Key()), edit))
+		if !e.inPlace {
+			v.Set(shallowCopy(v.Elem()).Addr())
 		}
-		v.Set(c)
+		return e.walk(v.Elem(), field)
+	case kind == reflect.Interface:
+		held := shallowCopy(v.Elem())
+		if found = e.walk(held, field); found {
+			v.Set(held)
+		}
+	case kind == reflect.Map:
+		entries := v.MapRange()
+		if !e.inPlace {
+			entries = shallowCopy(v).MapRange()
+			v.Set(reflect.MakeMapWithSize(v.Type(), v.Len()))
+		}
+		for entries.Next() {
+			entry := shallowCopy(entries.Value())
+			counts := e.walk(entry, fmt.Sprintf("%s/%#v", field, entries.Key()))
+			if found = found || counts; counts || !e.inPlace {
+				v.SetMapIndex(entries.Key(), entry)
+			}
+		}
 	}
+	return found
 }

@@ -2,9 +2,9 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math/big"
 	"reflect"
 	"slices"
@@ -27,8 +27,8 @@ type differ struct {
 	conflicts []Conflict
 	// recode passes a document through the caller's type.
 	recode func(doc json.RawMessage) json.RawMessage
-	// declared is the caller's type.
-	declared reflect.Type
+	// value is the caller's, after its change.
+	value reflect.Value
 	// outline is the stored document, with only its short fields.
 	outline json.RawMessage
 	// inArray says that paths lead through an array, so that nothing can be put at one.
@@ -57,11 +57,11 @@ func (d differ) diff(f field) (any, error) {
 		f.after = total
 		return d.diff(f)
 	} else if f.after == nil && members(f.before) != nil && hides(f.stored, f.before) {
-		// A type that omits an object with no declared fields does so by omitzero. Otherwise the caller has removed it: from a map, or by a nil pointer.
+		// A type that omits an object with no declared fields does so by omitzero. Any other object goes whole only if the caller has removed it.
 		if shown, read := d.recodeAt(f.path, struct{}{}); read && shown == nil {
 			is = map[string]json.RawMessage{} // its declared fields were cleared, and the rest stay
-		} else if isStructField(d.declared, f.path) { // the type could not read the rest alone, or would not read it as cleared
-			return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
+		} else if !isRemoved(d.value, strings.Split(f.path, "/")[1:]) {
+			return nil, needsPatch(f.path)
 		}
 	}
 	for _, c := range d.conflicts {
@@ -73,13 +73,17 @@ func (d differ) diff(f field) (any, error) {
 	case is != nil && !d.displaced(f, is):
 		return d.diffObject(f, is)
 	case is != nil:
-		return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
+		return nil, needsPatch(f.path)
 	case elements(f.after) != nil || elements(f.before) != nil && f.after == nil:
 		return d.array(f)
 	case d.moved(f.path, f.stored, f.before):
-		return nil, fmt.Errorf("%s: %w", f.path, ErrUnseenField)
+		return nil, needsPatch(f.path)
 	}
 	return f.after, nil // which marshals as null if it is absent
+}
+
+func needsPatch(path string) error {
+	return fmt.Errorf("%s: %w: make it with Patch", path, ErrUnseenField)
 }
 
 func (d differ) conflicted(path string) bool {
@@ -129,7 +133,7 @@ func (d differ) diffObject(f field, is map[string]json.RawMessage) (any, error) 
 // Elements have no names, so one that was edited cannot be told from a new one in its place.
 func (d differ) array(f field) (any, error) {
 	stored, was, is := elements(f.stored), elements(f.before), elements(f.after)
-	unseen := fmt.Errorf("%s: %w", f.path, ErrUnseenField)
+	unseen := needsPatch(f.path)
 	if len(stored) > len(was) {
 		return nil, unseen
 	}
@@ -137,6 +141,12 @@ func (d differ) array(f field) (any, error) {
 	alike := map[string][]json.RawMessage{} // the stored elements, by how the type encodes them
 	for i, element := range stored {
 		alike[string(was[i])] = append(alike[string(was[i])], element)
+	}
+	old, unplaced := elements(f.before), maps.Clone(alike) // the stored elements, in the order in which the caller was shown them
+	for i, element := range old {
+		if texts := unplaced[string(element)]; len(texts) > 0 {
+			old[i], unplaced[string(element)] = texts[0], texts[1:]
+		}
 	}
 	kept, added := map[string]bool{}, false
 	for i, element := range is {
@@ -157,10 +167,30 @@ func (d differ) array(f field) (any, error) {
 			return nil, unseen
 		}
 	}
-	if !d.readsAlike(f.path, is, elements(f.after)) { // some element was taken for another
+	if mayBeEdited(elements(f.before), old, is) || !d.readsAlike(f.path, is, elements(f.after)) { // some element was taken for another
 		return nil, unseen
 	}
 	return is, nil
+}
+
+// mayBeEdited reports whether an element with undeclared fields has left its place, other than by insertions alone or removals alone.
+// Edits that make elements look as others did cannot be told from that.
+func mayBeEdited(shown, stored, sent []json.RawMessage) bool {
+	for i, element := range stored {
+		if (i >= len(sent) || !bytes.Equal(element, sent[i])) && hidesField(element, shown[i]) {
+			return !isSubsequence(stored, sent) && !isSubsequence(sent, stored)
+		}
+	}
+	return false
+}
+
+func isSubsequence(part, whole []json.RawMessage) bool {
+	for _, element := range whole {
+		if len(part) > 0 && bytes.Equal(part[0], element) {
+			part = part[1:]
+		}
+	}
+	return len(part) == 0
 }
 
 // moved reports whether a value that was removed from path may have gone elsewhere, edited or not, without what the type does not show of it.
@@ -266,49 +296,31 @@ func appendChanges(changes []change, f field) []change {
 	return changes
 }
 
-// isStructField reports whether a path in a type leads to a struct that is a field of another, so that it can be cleared but not removed.
-func isStructField(t reflect.Type, path string) (isField bool) {
-	for _, name := range strings.Split(path, "/")[1:] {
-		for t.Kind() == reflect.Pointer {
-			t = t.Elem()
-		}
-		if isField = t.Kind() == reflect.Struct; t.Kind() == reflect.Map {
-			t = t.Elem()
-			continue
-		} else if !isField {
-			return false
-		}
-		fields := reflect.VisibleFields(t)
-		slices.SortStableFunc(fields, func(a, b reflect.StructField) int { return len(a.Index) - len(b.Index) }) // the shallowest has the name
-		i := slices.IndexFunc(fields, func(f reflect.StructField) bool {
-			tagged, _, _ := strings.Cut(f.Tag.Get("json"), ",")
-			return cmp.Or(tagged, f.Name) == pointerUnescaper.Replace(name)
-		})
-		if i < 0 {
-			return false
-		}
-		t = fields[i].Type
-	}
-	return isField && t.Kind() == reflect.Struct
+// hides reports whether a stored value has a field, an element or a digit that its encoding by the type has not.
+func hides(stored, shown json.RawMessage) bool { return hidesBy(stored, shown, isRounded) }
+
+// hidesField is hides, apart from digits, which belong to their number wherever that goes.
+func hidesField(stored, shown json.RawMessage) bool {
+	return hidesBy(stored, shown, func(_, _ json.RawMessage) bool { return false })
 }
 
-// hides reports whether a stored value has a field, an element or a digit that its encoding by the type has not.
-func hides(stored, shown json.RawMessage) bool {
+func hidesBy(stored, shown json.RawMessage, hidesDigit func(stored, shown json.RawMessage) bool) bool {
 	if stored == nil || string(stored) == "null" || bytes.Equal(stored, shown) {
 		return false
 	}
 	has, shows := members(stored), members(shown)
 	for name := range has {
-		if shows[name] == nil || hides(has[name], shows[name]) {
+		if shows[name] == nil || hidesBy(has[name], shows[name], hidesDigit) {
 			return true
 		}
 	}
 	if all := elements(stored); all != nil {
-		return !slices.EqualFunc(all, elements(shown), func(a, b json.RawMessage) bool { return !hides(a, b) })
+		return !slices.EqualFunc(all, elements(shown), func(a, b json.RawMessage) bool { return !hidesBy(a, b, hidesDigit) })
 	}
-	if !isNumber(stored) || !isNumber(shown) {
-		return false
-	}
+	return isNumber(stored) && isNumber(shown) && hidesDigit(stored, shown)
+}
+
+func isRounded(stored, shown json.RawMessage) bool {
 	exact, _ := new(big.Rat).SetString(string(stored)) // nil if its exponent is vast
 	rounded, _ := new(big.Rat).SetString(string(shown))
 	return exact == nil || rounded == nil || exact.Cmp(rounded) != 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"io"
 	"log"
@@ -134,5 +135,36 @@ func TestAGatewayIsNotOfferedHTTP2(t *testing.T) {
 		t.Fatalf("there was no handshake: %v", err)
 	} else if protocols := <-offered; slices.Contains(protocols, "h2") {
 		t.Errorf("it offered %q", protocols)
+	}
+}
+
+// An indexed has a second way to what it holds, which its UnmarshalJSON sets up.
+type indexed[H any] struct {
+	Held  H
+	index H
+}
+
+func (x *indexed[H]) UnmarshalJSON(text []byte) error {
+	var read struct{ Held H }
+	err := json.Unmarshal(text, &read)
+	x.Held, x.index = read.Held, read.Held
+	return err
+}
+
+// editByIndex edits a part through each kind of value that can be shared.
+func editByIndex[P any](t *testing.T, stored string, edit func(*P), want string) {
+	t.Helper()
+	direct, keyed := func(s string) string { return `{"Held":` + s + `}` }, func(s string) string { return `{"Held":{"a":` + s + `}}` }
+	wantSent(t, direct(stored), func(x *indexed[*P]) { edit(x.index) }, direct(want), nil)
+	wantSent(t, keyed(stored), func(x *indexed[map[string]*P]) { edit(x.index["a"]) }, keyed(want), nil)
+	wantSent(t, keyed(stored), func(x *indexed[map[string]P]) { part := x.index["a"]; edit(&part); x.index["a"] = part }, keyed(want), nil)
+	wantSent(t, keyed(direct(stored)), func(x *indexed[map[string]indexed[*P]]) { edit(x.index["a"].index) }, keyed(direct(want)), nil)
+}
+
+func TestUpdateDocSendsAnEditThatIsMadeThroughATypesOwnIndex(t *testing.T) {
+	editByIndex(t, `{"ID":"a"}`, func(p *fitting) { p.ID = "b" }, `{"ID":"b"}`)
+	editByIndex(t, `{"ID":"a"}`, func(p *any) { (*p).(map[string]any)["ID"] = "b" }, `{"ID":"b"}`)
+	for _, stored := range []string{`{"Km":0}`, `{"Km":7}`} {
+		editByIndex(t, stored, func(p *struct{ Km client.Counter }) { p.Km.Add(5) }, `{"Km":{"$inc":5}}`)
 	}
 }

@@ -2,10 +2,14 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"depotledger.example/depot/client"
@@ -73,4 +77,75 @@ func TestUpdateDocIncrementsAZeroCounterThatStaysInItsField(t *testing.T) {
 	if sent, err := patchSent(`{"front":{"Km":0}}`, drive); sent != `{"front":{"Km":{"$inc":5}}}` {
 		t.Errorf("sent %s, and returned %v", sent, err)
 	}
+}
+
+type examined struct{ Exams int }
+
+// everyRow returns each array of three elements that have counts of 1 to 3.
+func everyRow() (rows [][]examined) {
+	for n := range 27 {
+		rows = append(rows, []examined{{n%3 + 1}, {n/3%3 + 1}, {n/9 + 1}})
+	}
+	return rows
+}
+
+// changeAxles gives an undeclared defect to the axles in a bit set. It returns the axles as stored, and as sent.
+func changeAxles(row []examined, defects int, change func([]examined) []examined) (stored, sent []map[string]int, err error) {
+	for i, axle := range row {
+		if stored = append(stored, map[string]int{"Exams": axle.Exams}); defects>>i&1 == 1 {
+			stored[i]["defect"] = i + 1
+		}
+	}
+	text, _ := json.Marshal(stored)
+	patch, err := patchSent(fmt.Sprintf(`{"Axles":%s}`, text), func(w *struct{ Axles []examined }) { w.Axles = change(w.Axles) })
+	var doc struct{ Axles []map[string]int }
+	if err == nil {
+		err = json.Unmarshal([]byte(patch), &doc)
+	}
+	return stored, doc.Axles, err
+}
+
+func TestUpdateDocLeavesUndeclaredFieldsWithTheirElementsWhateverIsEdited(t *testing.T) {
+	t.Parallel()
+	for _, row := range [][]examined{{{1}, {2}, {3}}, {{1}, {1}, {2}}, {{1}, {2}, {1}}, {{1}, {2}, {2}}, {{1}, {1}, {1}}} {
+		for _, edited := range everyRow() {
+			for defects := 0; defects < 8 && !slices.Equal(row, edited); defects++ {
+				stored, sent, err := changeAxles(row, defects, func(axles []examined) []examined { copy(axles, edited); return axles })
+				if defects != 0 && errors.Is(err, client.ErrUnseenField) {
+					continue
+				}
+				want := make([]map[string]int, len(row))
+				for i := range want {
+					want[i] = maps.Clone(stored[i])
+					want[i]["Exams"] = edited[i].Exams
+				}
+				if fmt.Sprint(sent) != fmt.Sprint(want) {
+					t.Errorf("%v, edited to %v: it sent %v, and returned %v", stored, edited, sent, err)
+				}
+			}
+		}
+	}
+}
+
+func TestUpdateDocInsertsAndRemovesElementsBesideUndeclaredFields(t *testing.T) {
+	row := []examined{{1}, {2}, {3}}
+	for defects := range 8 {
+		for i := range len(row) + 1 {
+			stored, sent, err := changeAxles(row, defects, func(axles []examined) []examined { return slices.Insert(axles, i, examined{4}) })
+			if want := slices.Insert(stored, i, map[string]int{"Exams": 4}); fmt.Sprint(sent) != fmt.Sprint(want) {
+				t.Errorf("it sent %v, and returned %v; want %v", sent, err, want)
+			}
+		}
+		for i := range row {
+			stored, sent, err := changeAxles(row, defects, func(axles []examined) []examined { return slices.Delete(axles, i, i+1) })
+			if want := slices.Delete(stored, i, i+1); fmt.Sprint(sent) != fmt.Sprint(want) {
+				t.Errorf("it sent %v, and returned %v; want %v", sent, err, want)
+			}
+		}
+	}
+}
+
+func TestUpdateDocReordersElementsThatHaveNoUndeclaredField(t *testing.T) {
+	wantSent(t, `{"Log":[{"at":9007199254740993},{"at":1.50}]}`, func(w *struct{ Log []any }) { slices.Reverse(w.Log) },
+		`{"Log":[{"at":1.50},{"at":9007199254740993}]}`, nil)
 }

@@ -31,6 +31,9 @@ var (
 // So is removing one in an update that adds an object, or changes one with like fields, since that may be a move.
 // So is editing one in an update that gives another object some of its values. Make such changes in two updates.
 //
+// Elements are known only by what T declares. So an update that shifts one with undeclared fields must only insert, or only remove.
+// To reorder them, or to remove an object with undeclared fields from inside a type that renames or wraps its fields, use [Client.Patch].
+//
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict].
 //
@@ -99,7 +102,7 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 		}
 	}
 	d := differ{whole: whole, changes: appendChanges(nil, whole), conflicts: doc.Conflicts, recode: recode[T],
-		declared: reflect.TypeFor[T](), outline: outline(whole.stored)}
+		value: reflect.ValueOf(&value), outline: outline(whole.stored)}
 	changed, err := d.diff(whole)
 	if err != nil {
 		return nil, err

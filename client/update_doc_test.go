@@ -104,8 +104,6 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 		"an element is added": {change: func(w *oldWagon) { w.Parts = append([]part{{Kind: "door"}}, w.Parts...) },
 			sends: `{"Parts":[{"kind":"door"},` + axle + `,` + pads + `,` + hose + `]}`},
 		"an element is removed": {change: func(w *oldWagon) { w.Parts = w.Parts[1:] }, sends: `{"Parts":[` + pads + `,` + hose + `]}`},
-		"elements change places": {change: func(w *oldWagon) { w.Parts[0], w.Parts[3] = w.Parts[3], w.Parts[0] },
-			sends: `{"Parts":[` + hose + `,` + pads + `,` + axle + `]}`},
 		"an element that is all declared is edited": {change: func(w *oldWagon) { w.Parts[3].Kind = "pipe" },
 			sends: `{"Parts":[` + axle + `,` + pads + `,{"kind":"pipe","spare":800}]}`},
 		"a rounded number is replaced": {change: func(w *oldWagon) { w.Readings[2] = 7 }, sends: `{"Readings":[{"at":9007199254740993},{"mass":1.50},7]}`},
@@ -114,6 +112,7 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 
 		"an element with more fields is edited":      {change: func(w *oldWagon) { w.Parts[0].Kind = "wheel" }, err: client.ErrUnseenField},
 		"an element with a rounded number is edited": {change: func(w *oldWagon) { w.Readings[0].(map[string]any)["ok"] = true }, err: client.ErrUnseenField},
+		"elements with more fields change places":    {change: func(w *oldWagon) { w.Parts[0], w.Parts[3] = w.Parts[3], w.Parts[0] }, err: client.ErrUnseenField},
 		"one of two that look alike is removed":      {change: func(w *oldWagon) { w.Parts = slices.Delete(w.Parts, 1, 2) }, err: client.ErrUnseenField},
 		"an element moves to another array":          {change: func(w *oldWagon) { w.Removed, w.Parts = w.Parts[:1], w.Parts[1:] }, err: client.ErrUnseenField},
 		"all of them move, and another comes":        {change: func(w *oldWagon) { w.Removed, w.Parts = append(w.Parts, part{}), nil }, err: client.ErrUnseenField},

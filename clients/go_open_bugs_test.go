@@ -118,9 +118,20 @@ func (v van) MarshalJSON() ([]byte, error)     { return json.Marshal(storedVan(v
 func (v *van) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, (*storedVan)(v)) }
 
 func TestGoDropsNoUndeclaredFieldOfAClearedStructUnderAnInventedName(t *testing.T) {
-	bugtest.ExpectFailure(t, "Signal5c", `it sent \{"door":null\}`, func(t *testing.T) {
-		sent, err := goPatch(t, `{"door":{"ID":"a","by":"jo"}}`, func(v *van) { v.Seal = seal{} })
-		if !errors.Is(err, client.ErrUnseenField) {
+	sent, err := goPatch(t, `{"door":{"ID":"a","by":"jo"}}`, func(v *van) { v.Seal = seal{} })
+	if !errors.Is(err, client.ErrUnseenField) {
+		t.Errorf("it sent %s, and returned %v", sent, err)
+	}
+}
+
+func TestGoTellsEditsFromARemovalThatLooksTheSame(t *testing.T) {
+	bugtest.ExpectFailure(t, "Kiosk2b", `it sent .*cracked`, func(t *testing.T) {
+		type wagon struct{ Axles []struct{ Exams int } }
+		sent, err := goPatch(t, `{"Axles":[{"Exams":1},{"Exams":2,"defect":"cracked"}]}`, func(w *wagon) {
+			w.Axles = w.Axles[:1]
+			w.Axles[0].Exams++
+		})
+		if strings.Contains(sent, "cracked") {
 			t.Errorf("it sent %s, and returned %v", sent, err)
 		}
 	})

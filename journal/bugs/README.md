@@ -404,6 +404,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Keep1: A resumed edge made an unsent write twice, or lost a new one](bug-keep1-resumed-edge-doubles-or-loses.md) | 2027-01-09 | Fixed |
 | [Keep2: An empty site fills across a cut, if nobody in reach knows of its last visit](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md) | 2027-01-09 | Open |
 | [Keep3: One value whose dictionary was lost stopped an edge's whole view](bug-keep3-lost-dictionary-stops-an-edge.md) | 2027-01-09 | Fixed |
+| [Kiosk1: Go's UpdateDoc took a cleared struct that it could not find for a removal](bug-kiosk1-a-cleared-struct-was-taken-for-a-removal.md) | 2027-01-10 | Fixed |
+| [Kiosk2: Go's UpdateDoc gave an element's undeclared fields to another](bug-kiosk2-undeclared-fields-went-to-another-element.md) | 2027-01-10 | Fixed |
+| [Kiosk2b: Go's UpdateDoc takes edits that look like one removal or insertion for that](bug-kiosk2b-edits-that-look-like-a-removal.md) | 2027-01-10 | Open |
+| [Kiosk9: Go's UpdateDoc dropped an edit that was made through a type's own index](bug-kiosk9-an-edit-through-an-index-was-dropped.md) | 2027-01-10 | Fixed |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
 | [Known10: A salvage showed half a batch](bug-known10-salvaged-sum-has-half-a-batch.md) | 2027-01-09 | Fixed |
 | [Known11: One bad bit in an outbox stranded every later write](bug-known11-one-bit-strands-the-outbox.md) | 2027-01-09 | Fixed |
@@ -719,7 +723,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal4: A tab of release 2.0 made a shared store's spares useless or wrong](bug-signal4-a-tab-of-2-0-shares-the-store.md) | 2027-01-09 | Fixed |
 | [Signal5: Go's UpdateDoc changed the wrong value if its type needed a field](bug-signal5-updatedoc-and-a-type-that-validates.md) | 2027-01-09 | Fixed |
 | [Signal5b: Go's UpdateDoc dropped the undeclared fields of a cleared struct that validates](bug-signal5b-a-cleared-struct-lost-its-undeclared-fields.md) | 2027-01-09 | Fixed |
-| [Signal5c: Go's UpdateDoc drops the undeclared fields of a cleared struct whose name its outer type invents](bug-signal5c-a-cleared-struct-under-an-invented-name.md) | 2027-01-10 | Open |
+| [Signal5c: Go's UpdateDoc dropped the undeclared fields of a cleared struct whose name its outer type invents](bug-signal5c-a-cleared-struct-under-an-invented-name.md) | 2027-01-10 | Fixed |
 | [Signal6: Go's UpdateDoc takes a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Open |
 | [Signal6b: Go's updates miss a rounded number under a key that their type respells](bug-signal6b-a-rounded-number-under-a-respelled-key.md) | 2027-01-10 | Fixed |
 | [Signal7: Go's UpdateDoc panicked on a sound tuple](bug-signal7-a-trial-panicked-the-type.md) | 2027-01-09 | Fixed |

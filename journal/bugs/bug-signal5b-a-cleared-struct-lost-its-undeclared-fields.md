@@ -10,4 +10,4 @@
 
 **Test.** `TestUpdateDocDropsNoUndeclaredFieldOfAClearedStructThatValidates`.
 
-**Cost.** That change needs `Patch`. The fields are found by their tags, so a name that an outer `MarshalJSON` invents is still taken for a removal: see [Signal5c](bug-signal5c-a-cleared-struct-under-an-invented-name.md).
+**Cost.** That change needs `Patch`. The fields were found by their tags, so a name that an outer `MarshalJSON` invents was still taken for a removal: see [Signal5c](bug-signal5c-a-cleared-struct-under-an-invented-name.md).
