@@ -107,11 +107,14 @@ func (db *DB) Write(ctx context.Context, req Request) ([]Result, engine.Session,
 	}
 	if errors.Is(err, errRecordLost) {
 		return nil, db.eng.Session(), err // for the DrawnAfter of the client's next write
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, ErrOtherSender) { // which says that a write has been made
 		return nil, engine.Session{}, db.refuse(ctx, req, err)
 	}
 	if err := db.eng.Log().SyncSave(ctx, position); err != nil {
 		return nil, engine.Session{}, fmt.Errorf("%w: %v", engine.ErrOutcomeUnknown, err)
+	}
+	if err != nil {
+		return nil, engine.Session{}, err
 	}
 	return idempotency.resultsFor(req.Ops), db.eng.Session(), nil
 }

@@ -587,6 +587,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Partial2: An increment of a very large document lost the earlier ones](bug-partial2-increment-of-a-partial-read.md) | 2027-01-06 | Fixed |
 | [Partial3: A document past 16 MiB refuses a patch that does not make it larger](bug-partial3-patch-of-the-same-size.md) | 2027-01-06 | Fixed |
 | [Pledge1: A quiet store stayed at twice its size while a member was away](bug-pledge1-a-quiet-store-keeps-its-garbage.md) | 2027-01-10 | Fixed |
+| [Pledge2: A retry with another token was told of a write that was only in memory](bug-pledge2-a-retry-is-told-of-a-write-in-memory.md) | 2027-01-10 | Fixed |
+| [Pledge3: While a member is away, a record grows with each start of an edge that writes it](bug-pledge3-edges-ancestors-grow-the-store.md) | 2027-01-10 | Open |
 | [Points1: A data race at the start of a removed member](bug-points1-race-at-a-removed-members-start.md) | 2027-01-09 | Fixed |
 | [Preload1: The judge took a salvage's delete for an invented edit](bug-preload1-salvage-of-an-unrecorded-key.md) | 2027-01-09 | In force |
 | [Probe1: A key refused every write after release 2.0 had taken a joined context](bug-probe1-a-copied-span-refused-every-context.md) | 2027-01-09 | Fixed |
