@@ -34,6 +34,7 @@ def main():
                 wait(lambda value=value: values(edge, "w/1") == [value], 20, "the edge")
                 york.stop()
                 edge.stop()
+                sh("sync", "-f", disk)  # umount writes nothing while another mount namespace has the disk too
                 sh("umount", disk)
                 if value == "old":
                     sh("cp", "--sparse=always", image, image + ".old")
