@@ -4,7 +4,7 @@
 
 **How it showed.** In a test of nine members. Two lives of a machine reached two members that are not its keepers. One took a state delta from the other while the rest were cut off. Their clocks were then equal, and each lacked writes of the other life (B8).
 
-**Cause.** Among over eight members, only three have an origin's hashes, and the asker consults them only if the end that is ahead is one. In a cluster of any size, a head also goes unjudged once its hash is pruned, or if a member needs a full resync while the keepers are away.
+**Cause.** Among over eight members, only three have an origin's hashes, and the asker waits for them only if the end that is ahead is one. Otherwise it [asks about eight heads](bug-resumed1c-keeper-in-reach-goes-unasked.md), and believes only a keeper that has reached the sender's. In a cluster of any size, a head also goes unjudged once its hash is pruned, or if a member needs a full resync while the keepers are away.
 
 It goes on, too, if the head is stable, and reports compare only counters, so holders of the other branch can make it so. [Line1](bug-line1-keeper-that-cannot-be-called.md) has that case, and a keeper on release 2.0.
 
@@ -12,7 +12,7 @@ It goes on, too, if the head is stable, and reports compare only counters, so ho
 If York was never resumed, the state delta must go on (D40), and drop what those 595 edits replaced. If York was resumed at dot 4, it must not.
 The asker's disk is the same in both histories. The sender's can differ only in the hash at 600, which says nothing of 5 without the edits between.
 So the sender must have kept the hash at 5, or the asker must wait, or it must keep what it drops. Each is paid in the first history too.
-This does not cover a keeper that is in reach and is not asked. The first candidate below would cure that, with calls and no wait.
+This does not cover the heads past the eighth, whose keepers may be in reach. Asking about them all needs one question for many origins, which has not been built.
 
 **Tried.** The first three were built, and played on nine members with and without a resume.
 

@@ -14,7 +14,8 @@ Then a removed c by force. When the cut healed, b and d said `copied_removed_mem
 It also left the refill that begins after the removal, which was listed as Seed2b.
 
 **Not chosen.** A peer could say whether this member had ever reported the removal. That lets a thief in by way of a member that was down at the removal, and is restored later.
+Such a member has never reported it, so it would link as if there were no check. With the check taken out, this bug's test passed, and the thief's delete spread in all four cases of Gantry1's test, whose member was down in just that way.
 
-**The likely cure** has the disk set its folder aside, refill and salvage that unasked, without the removed member's edits. It has not been built.
+**The likely cure** has the disk set its folder aside, refill and salvage that unasked, without the removed member's edits. It has not been built. It would also only list what the removed member wrote before its removal, which this bug's test wants entered.
 
 **Test.** `TestADiskThatWasRefilledFromAMemberBeforeItsForcedRemovalConverges` is expected to fail.

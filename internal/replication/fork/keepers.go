@@ -28,20 +28,38 @@ type Poll struct {
 	Pruned uint64
 }
 
-// consultKeepers fails if one of some heads is known not to lead to the other end's, or if a member that may know that is unheard.
-//
-// It asks only where the end that is ahead should have had the hashes itself. In a large
-// cluster most heads go unjudged after a long absence, and each would cost several calls.
+// unkeptPollsMax bounds the polls about origins whose hashes the end that is ahead does not keep.
+// In a large cluster most heads go unjudged after a long absence, and each poll costs several calls.
+const unkeptPollsMax = 8
+
+// consultKeepers fails if one of some heads is known not to lead to the other end's. Where the end that is
+// ahead should have had the hashes itself, it also fails if a member that may know that is unheard.
 func (m *meeting) consultKeepers(unjudged []causal.Head) error {
 	ctx, cancel := context.WithTimeout(m.ctx, m.patience())
 	defer cancel()
 	var calls errgroup.Group
+	unkept := 0
 	for end, heads := range map[causal.MemberID][]causal.Head{m.self: m.own.heads, m.conn.Peer: m.peer.heads} {
 		for _, later := range heads {
 			i := slices.IndexFunc(unjudged, func(h causal.Head) bool { return h.Origin == later.Origin && h.Counter < later.Counter })
-			if author := later.Origin.Member(); i >= 0 && (author == end || slices.Contains(m.Keepers(author), end)) {
-				calls.Go(func() error { return m.weighPoll(unjudged[i], m.AskKeepers(ctx, later, unjudged[i:i+1])) })
+			if i < 0 {
+				continue
 			}
+			author := later.Origin.Member()
+			kept := author == end || slices.Contains(m.Keepers(author), end)
+			if !kept {
+				if unkept == unkeptPollsMax || m.isStable(unjudged[i]) {
+					continue
+				}
+				unkept++
+			}
+			calls.Go(func() error {
+				p := m.AskKeepers(ctx, later, unjudged[i:i+1])
+				if !kept { // any cut of a large cluster hides all the keepers of some origin
+					p.Unheard = nil
+				}
+				return m.weighPoll(unjudged[i], p)
+			})
 		}
 	}
 	err := calls.Wait()
@@ -63,7 +81,7 @@ func (m *meeting) weighPoll(head causal.Head, p Poll) error {
 		return m.Found(Fork{origin, m.conn.Peer})
 	case p.Disputed:
 		return fmt.Errorf("nobody can tell whether both ends hold the same branch of %s: %w", origin, ErrForked)
-	case m.Replica.Origins().With(m.Replica.Watermark()).Covers(head.Dot): // every member has had it, and none has shown a fork
+	case m.isStable(head): // every member has had it, and none has shown a fork
 		return nil
 	case head.Counter <= p.Pruned: // so has any keeper that has come as far
 		return nil
@@ -80,6 +98,10 @@ func (m *meeting) weighPoll(head causal.Head, p Poll) error {
 		m.awaited[keeper] = time.Now()
 	}
 	return fmt.Errorf("origin %s: %w", origin, ErrKeeperUnheard)
+}
+
+func (g *Guard) isStable(head causal.Head) bool {
+	return g.Replica.Origins().With(g.Replica.Watermark()).Covers(head.Dot)
 }
 
 // patience is how long the keepers have to answer. One that has missed its time may only be on a slow line.

@@ -1,10 +1,12 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -113,4 +115,37 @@ func TestAKeeperThatCannotBeCalledIsAskedThroughOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Among nine members neither end keeps a's hashes. One that does is in reach through the sender.
+func TestAKeeperInReachIsAskedThoughNeitherEndKeepsTheHashes(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 9, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		keepers, others := keepersOf(c, c.Members[0])
+		asker, sender, keeper := others[0], others[1], keepers[0]
+		twoHalves(c, [2]life{{"first", 0, 100}, {"second", 600, 20}}, [2][]*sim.Member{{asker}, {sender, keeper}})
+		c.Net.Mend(sender, keeper)
+		c.Rounds(sim.ConvergeRounds)
+		c.Net.Mend(asker, sender)
+		c.Rounds(3 * sim.ConvergeRounds)
+		check(c, !c.Level(asker, sender), "a state delta has joined the two branches")
+	})
+}
+
+// keepersOf parts the other members of a large cluster into those that keep one's hashes, and the rest.
+func keepersOf(c *sim.Cluster, author *sim.Member) (keepers, others []*sim.Member) {
+	var ids protocol.Members
+	for _, m := range c.Members {
+		ids = append(ids, m.ID)
+	}
+	slices.Sort(ids)
+	ring := protocol.RingNeighbours(author.ID, ids, 1)
+	for _, m := range c.Members {
+		if slices.Contains(ring, m.ID) {
+			keepers = append(keepers, m)
+		} else if m != author {
+			others = append(others, m)
+		}
+	}
+	return keepers, others
 }

@@ -6,7 +6,6 @@ import (
 
 	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -41,13 +40,7 @@ func TestAStateDeltaBetweenMembersThatKeepNoHashesJoinsNoBranches(t *testing.T) 
 	t.Parallel()
 	bugtest.ExpectFailure(t, "Resumed1b", `their records differ`, func(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 9, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			a, ids := c.Members[0], protocol.Members{}
-			for _, m := range c.Members {
-				ids = append(ids, m.ID)
-			}
-			slices.Sort(ids)
-			keepers := protocol.RingNeighbours(a.ID, ids, 1)
-			others := slices.DeleteFunc(slices.Clone(c.Members[1:]), func(m *sim.Member) bool { return slices.Contains(keepers, m.ID) })
+			_, others := keepersOf(c, c.Members[0])
 			twoHalves(c, [2]life{{"first", 0, 100}, {"second", 600, 20}}, [2][]*sim.Member{others[:1], others[1:2]})
 			c.Net.Mend(others[0], others[1])
 			c.Rounds(3 * sim.ConvergeRounds)
