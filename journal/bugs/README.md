@@ -652,6 +652,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Rescue4: The check of a migration passed a read-only disk, and a restart overstated the lag](bug-rescue4-check-and-lag.md) | 2027-01-09 | Fixed |
 | [Resumed1: A state delta joined two branches while a keeper was out of reach](bug-resumed1-state-delta-joins-two-branches.md) | 2027-01-09 | Fixed |
 | [Resumed1b: A state delta joins two branches between members that keep no hashes of them](bug-resumed1b-state-delta-between-non-keepers.md) | 2027-01-09 | Open |
+| [Resumed1c: A state delta joined two branches while a keeper in reach went unasked](bug-resumed1c-keeper-in-reach-goes-unasked.md) | 2027-01-10 | Fixed |
 | [Resumed2: A peer's context of one life removed a write of the other](bug-resumed2-context-of-another-life.md) | 2027-01-09 | Fixed |
 | [Resumed2b: A context of another life removes a write at a member that cannot judge it](bug-resumed2b-context-that-nobody-can-judge.md) | 2027-01-09 | Open |
 | [Resumed3: A second peer's sign of a resume was ignored after a damaged log](bug-resumed3-second-sign-after-a-damaged-log.md) | 2027-01-09 | Fixed |

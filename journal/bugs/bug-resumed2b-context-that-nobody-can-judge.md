@@ -24,4 +24,6 @@ That rules out an exact answer at Leeds. It does not show that the write must be
 | Bound the ban by the stamp of the version that was seen | A frozen clock runs through the same milliseconds again |
 | Put the context's head in the ban, and have York judge it | None is known for a York that keeps its disk. Every such edit of a sound member would grow, a state delta would have to judge each ban, and a salvage undo it for a branch that no folder holds. It was not built |
 
+The last candidate was read against the code once more, and again not built. York's stop alone would save nothing: the cluster holds the second life's own branch, so a salvage finds no suspect dot, and takes the write for one that was rightly replaced. A member on release 2.0 would also make the ban with no head.
+
 **Test.** `TestAContextOfALostLifeRemovesNothingThatArrivesLater` is expected to fail. The schedules excuse this case in `metUnjudgedContext`.
