@@ -305,7 +305,7 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 		unmade, err := p.shownUnmade(op, batch.Edits, past.giveUps)
 		if err != nil {
 			return nil, next, err
-		} else if next.InDoubt = !unmade && !(unblocked(push, i) && push.Remake); next.InDoubt && !harmless(batch.Edits) {
+		} else if next.InDoubt = !unmade; next.InDoubt && !harmless(batch.Edits) && !(unblocked(push, i) && push.Remake) {
 			return nil, next, doubtful("%s is in doubt: its receipt was given up, so it may have been made and replaced since", label)
 		}
 	}
