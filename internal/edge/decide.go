@@ -77,6 +77,7 @@ type delivery struct {
 	detour  bool   // the last push failed, so the next goes the other way: by the parent, or straight to the home
 	held    bool   // the home is waiting for some other operation
 	doubted uint64 // the operation that the home's last answer said is in doubt
+	shown   uint64 // the last that has been pushed behind one in doubt
 	waiting string // why the last push did not get through
 	// follows is an operation in another of the edge's streams, which the next one to push was last found to wait for.
 	follows causal.Dot
@@ -134,6 +135,10 @@ func (d delivery) answered(last uint64, pushed wire.Pushed, err error, gap time.
 		d.doubted, d.detour = pushed.InDoubt, d.detour && !short
 		// What is held is not sent over and over: one operation is enough to learn that the wait is over.
 		d.sent, d.singly, d.waiting = max(pushed.Made, d.receipt), short, pushed.Waiting
+		// But a later one may prove that one in doubt was made, and the home looks only within a push. So pushes grow while they can.
+		if pushed.InDoubt > 0 && !setAside && last > d.shown {
+			d.shown, d.singly = last, false
+		}
 	}
 	if setAside || asksAnew { // each operation that is in doubt, or needs vouchers, takes a push of its own, so the next goes at once
 		gap = 0
