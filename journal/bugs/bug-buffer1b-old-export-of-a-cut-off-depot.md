@@ -9,6 +9,6 @@
 **Why no rule of merging cures it.** Take a second history: the file is a stocktake of 10, and the cut-off depot adds another 10 meanwhile. Every site gets the same calls and the same file, and the right count is 20. So no rule of merging is right for both.
 An import could refuse all numbers until it had heard from every member and edge. Among hundreds of sites one is always away, so that refusal would not end by itself.
 
-**What is left to try.** The operator knows where the file came from. An import could refuse a number that names no increments until a flag says that it includes no site's unsent ones. Every CSV with a number would then need that flag.
+**What failed.** A trial refused every number that names no increments, until a flag said that it includes no site's unsent ones. This bug's test then passed, and 21 of the importer's 48 failed, since plain JSON and CSV files have numbers. Every such import would carry the flag by habit, and the count would be doubled as before. It was not kept.
 
 **Test.** `TestAnOldExportOfACutOffDepotDoublesNoCounter` is expected to fail.

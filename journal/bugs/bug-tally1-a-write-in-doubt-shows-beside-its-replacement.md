@@ -9,8 +9,10 @@
 **Why no cure is exact once nothing proves the write.** Take two histories. In one the write was made, replaced and trimmed. In the other its push never arrived, and the member's value was written with no context. Once the receipt is gone, the edge and every member have the same bytes in both. The first must hide the write (B5), and the second must show it (B3, B6). So the home has it wait for an operator (W27).
 The edge could refuse those keys meanwhile, and would then give no wrong answer. The operator could still decide, from a member's values and the outbox's export. But one give-up would stop a crew's work on every key that it had touched.
 
-**What would narrow it, and is not built.** The recorded write was not in doubt by itself: a later write of its stream was still in a record, which proves that all before it were made. A home looks for that only within one push, and the edge's first push ended before the proof.
-The edge could look for its own labels in the comparison that tells it of the give-up. But `release` stops at the last receipt, and lists each released write as an orphan, so both would need a new rule, and so would the tablet.
+**What has narrowed it.** The recorded write was not in doubt by itself: a later write of its stream was still in a record, which proves that all before it were made. A home looks for that only within one push, and the edge's first push, of 1 kB, ended before the proof.
+An edge's pushes now grow behind a write in doubt, up to 1 MiB or what its line carries: `TestAWriteInDoubtIsProvedByALaterOneBeyondItsFirstPush`. It shows the write until that receipt comes. A tablet's pushes are as they were.
+
+**What failed.** A trial refused reads of the keys that have a write in doubt. It gave no wrong answer once the home had said so. But it also refused writes that were never made, of which the edge has the only copy, until an operator came, and two tests of setting aside or remaking need those reads. Scans would have had to fail too, and the doubt to be stored, or a restart with no link would forget it. It was not kept.
 
 **To avoid it.** After a give-up, settle the writes that an edge's status says are in doubt.
 
