@@ -57,6 +57,11 @@ func markRead(v reflect.Value) {
 	counterEditor{edit: func(c *Counter, field string) { c.field = field }, inPlace: true}.walk(v, "/")
 }
 
+// unmark undoes markRead, since omitzero does not leave out a struct whose Counter is marked.
+func unmark(v reflect.Value) {
+	counterEditor{edit: func(c *Counter, _ string) { c.field = "" }, inPlace: true}.walk(v, "/")
+}
+
 // encodedFields returns those of a struct that JSON may have.
 func encodedFields(v reflect.Value) (fields []reflect.Value) {
 	for i := range v.NumField() {

@@ -80,19 +80,21 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 	if err := json.Unmarshal(doc.Doc, &value); err != nil {
 		return nil, fmt.Errorf("decode the document %s: %w", doc.Key, err)
 	}
-	markRead(reflect.ValueOf(&value).Elem())
 	whole := field{stored: doc.Doc}
 	if whole.before, err = marshal(&value); err != nil {
 		return nil, err
 	}
+	markRead(reflect.ValueOf(&value).Elem())
 	if err := change(&value); err != nil {
 		return nil, err
 	}
+	read, withoutZeros := asRead(reflect.ValueOf(&value)), withoutZeroCounts(reflect.ValueOf(&value))
+	unmark(reflect.ValueOf(&value).Elem())
 	if whole.after, err = marshal(&value); err != nil {
 		return nil, err
 	}
 	if hasOperator(whole.after) {
-		if whole.read, err = marshal(asRead(reflect.ValueOf(&value)).Interface()); err != nil {
+		if whole.read, err = marshal(read.Interface()); err != nil {
 			return nil, err
 		}
 	}
@@ -107,7 +109,7 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 	if err != nil {
 		return nil, err
 	}
-	marked, err := marshal(withoutZeroCounts(reflect.ValueOf(&value)).Interface())
+	marked, err := marshal(withoutZeros.Interface())
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 	twins := d.twinsAt(f.path, stored, was)
 	for _, name := range slices.Sorted(maps.Keys(is)) {
 		member := field{path: f.path + "/" + pointerEscaper.Replace(name), stored: stored[name], before: was[name], after: is[name]}
-		if string(member.after) == replacedCount && d.inConflict(member.path) {
+		if d.zeroesConflict(member) {
 			return fmt.Errorf("%s: %w", member.path, ErrUnseenConflict)
 		} else if member.before == nil {
 			if string(member.after) == "null" && d.conflicted(member.path) { // a map's entry was set to nil
@@ -68,6 +68,18 @@ func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 		}
 	}
 	return nil
+}
+
+// zeroesConflict reports whether a zero Counter has replaced one that is in conflict: the field itself, or one inside it if it was left out.
+func (d differ) zeroesConflict(f field) bool {
+	if f.before == nil && len(d.conflicts) > 0 {
+		for name, value := range members(f.after) {
+			if d.zeroesConflict(field{path: f.path + "/" + pointerEscaper.Replace(name), after: value}) {
+				return true
+			}
+		}
+	}
+	return string(f.after) == replacedCount && d.inConflict(f.path)
 }
 
 // checkZeroElements checks the elements that the array still seems to have, wherever they now stand. The others are sent whole.

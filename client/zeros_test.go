@@ -113,3 +113,23 @@ func TestUpdateDocDoesNotDropAZeroOverAConflict(t *testing.T) {
 	wantSent(t, contested, func(s *stock) { s.Note = "low" }, `{"Note":"low"}`, nil)
 	wantSent(t, `{}`, func(s *stock) { *s = stock{Note: "new"} }, `{"Note":"new"}`, nil)
 }
+
+func TestUpdateDocLeavesOutAZeroStructThoughItHasACounter(t *testing.T) {
+	type spares struct {
+		Count client.Counter
+		Bin   string
+	}
+	type wagon struct {
+		Status string `json:",omitempty"`
+		Spares spares `json:",omitzero"`
+	}
+	const contested = `{},"conflicts":[{"path":"/Spares/Count"}]`
+	for _, stored := range []string{`{}`, contested, `{"Spares":{"Count":0}}`, `{"Spares":{"Count":0,"Bin":"","by":"jo"}}`} {
+		wantSent(t, stored, func(w *wagon) { w.Status = "fit" }, `{"Status":"fit"}`, nil)
+		wantSent(t, stored, func(w *wagon) { w.Spares.Count.Add(2) }, `{"Spares":{"Bin":"","Count":{"$inc":2}}}`, nil)
+	}
+	wantSent(t, contested, func(w *wagon) { w.Spares.Count = client.Counter{} }, ``, client.ErrUnseenConflict)
+	wantSent(t, contested, func(w *wagon) { w.Spares = spares{}; w.Spares.Count.Add(2) }, ``, client.ErrUnseenConflict)
+	wantSent(t, `{"Spares":{"Count":0}}`, func(w *wagon) { w.Spares = spares{}; w.Spares.Count.Add(2) }, `{"Spares":{"Bin":"","Count":2}}`, nil)
+	wantSent(t, `{"Spares":{"Count":3,"Bin":"a"}}`, func(w *wagon) { w.Spares.Bin = "" }, `{"Spares":{"Bin":""}}`, nil)
+}

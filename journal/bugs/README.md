@@ -405,6 +405,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Keep2: An empty site fills across a cut, if nobody in reach knows of its last visit](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md) | 2027-01-09 | Open |
 | [Keep3: One value whose dictionary was lost stopped an edge's whole view](bug-keep3-lost-dictionary-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Kiosk1: Go's UpdateDoc took a cleared struct that it could not find for a removal](bug-kiosk1-a-cleared-struct-was-taken-for-a-removal.md) | 2027-01-10 | Fixed |
+| [Kiosk11: Go's UpdateDoc refused every update of a document that lacked a struct with a Counter](bug-kiosk11-a-counter-kept-a-zero-struct-in.md) | 2027-01-10 | Fixed |
 | [Kiosk2: Go's UpdateDoc gave an element's undeclared fields to another](bug-kiosk2-undeclared-fields-went-to-another-element.md) | 2027-01-10 | Fixed |
 | [Kiosk2b: Go's UpdateDoc takes edits that look like one removal or insertion for that](bug-kiosk2b-edits-that-look-like-a-removal.md) | 2027-01-10 | Open |
 | [Kiosk5: A tablet's one remake made every later save in doubt too](bug-kiosk5-one-remake-made-every-later-save.md) | 2027-01-10 | Fixed |
