@@ -15,6 +15,8 @@ const SalvagesKey = roster.Prefix + "~salvaged"
 type Salvage struct {
 	// Entered are the origins whose lost writes it has made again.
 	Entered []causal.Origin `json:"entered,omitempty"`
+	// Lost are the folders' edits that its member lacked. Another may have them.
+	Lost causal.DotSet `json:"lost,omitempty"`
 	// After covers the receipts that its member had.
 	After causal.Clock `json:"after,omitempty"`
 }
@@ -25,17 +27,31 @@ func (s Salvage) Encode() []byte {
 	return value
 }
 
-// RivalSalvages returns the dots of the receipts whose salvages may have made the same writes again as one has.
-// Of two such salvages neither knew of the other.
-func RivalSalvages(of causal.Version, receipts []causal.Version) (rivals []causal.Dot) {
-	var own Salvage
-	_ = json.Unmarshal(of.Value, &own) // one that cannot be read has entered nothing
+// ParseSalvage reads a receipt's value. One that cannot be read has entered nothing.
+func ParseSalvage(value []byte) (s Salvage) {
+	_ = json.Unmarshal(value, &s)
+	return s
+}
+
+// Salvages are receipts, by their dots.
+type Salvages map[causal.Dot]Salvage
+
+// ParseSalvages reads the versions of SalvagesKey.
+func ParseSalvages(receipts []causal.Version) Salvages {
+	all := Salvages{}
 	for _, v := range receipts {
-		var other Salvage
-		_ = json.Unmarshal(v.Value, &other)
+		all[v.Dot] = ParseSalvage(v.Value)
+	}
+	return all
+}
+
+// Rivals returns the dots of the receipts whose salvages may have made the same writes again as one has.
+// Of two such salvages neither knew of the other.
+func (all Salvages) Rivals(dot causal.Dot, own Salvage) (rivals []causal.Dot) {
+	for d, other := range all {
 		shared := slices.ContainsFunc(other.Entered, func(o causal.Origin) bool { return slices.Contains(own.Entered, o) })
-		if shared && v.Dot != of.Dot && !own.After.Covers(v.Dot) && !other.After.Covers(of.Dot) {
-			rivals = append(rivals, v.Dot)
+		if shared && d != dot && !own.After.Covers(d) && !other.After.Covers(dot) {
+			rivals = append(rivals, d)
 		}
 	}
 	return rivals

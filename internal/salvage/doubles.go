@@ -28,7 +28,7 @@ const sweptKey = remaking.SalvagesKey + "/swept"
 
 // receipt returns a run's first edit.
 func (r *run) receipt() (causal.Edit, error) {
-	run := remaking.Salvage{Entered: slices.Sorted(maps.Keys(r.entered)), After: causal.Clock{}}
+	run := remaking.Salvage{Entered: slices.Sorted(maps.Keys(r.entered)), Lost: r.lackedEdits().Without(r.suspects), After: causal.Clock{}}
 	err := r.readReserved(remaking.SalvagesKey, func(mine *held) error {
 		for _, v := range mine.Siblings() {
 			run.After.Raise(v.Dot)

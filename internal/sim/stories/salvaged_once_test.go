@@ -144,6 +144,39 @@ func TestTheFeedListsAnIncrementOnceThoughItWasSalvagedTwice(t *testing.T) {
 	})
 }
 
+// The member that was away has the originals before the salvage's edits, and the others have them after.
+func TestTheFeedListsNoEditAgainWhenItsOriginalFollowsAForcedSalvage(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, KeepChanges: time.Hour}, func(c *sim.Cluster) {
+		a, b, away := abc(c)
+		settle(c)
+		before, beforeAway := feedEnd(c, b), feedEnd(c, away)
+		isolate(c, b)
+		for range 3 {
+			patchAs(c, a, "jo", "stock", `{"pads":{"$inc":4}}`)
+		}
+		c.Await("the increments to spread", sim.ConvergeRounds, func() bool { return c.Level(a, away) })
+		c.Rounds(3) // in which they reach its disk
+		c.Must(away.Stop())
+		req := b.Bring(a.SetAside())
+		c.Must(a.Stop())
+		req.Force = true
+		b.SalvageAs(req)
+		c.Heal()
+		away.Start()
+		c.Await("the originals", 3*sim.ConvergeRounds, func() bool { return c.Level(b, away) })
+		patchAs(c, b, "sam", "later", `{"x":1}`)
+		c.Await("the last write", sim.ConvergeRounds, func() bool { return c.Level(b, away) })
+		const four, later = `jo stock {"pads":{"$inc":4}}`, `sam later {"x":1}`
+		got, gaps := fedSince(c, b, before)
+		check(c, gaps == 1 && slices.Equal(got, []string{`jo stock {"pads":{"$inc":12}}`, later}), "the feed has %q, with %d gaps", got, gaps)
+		got, gaps = fedSince(c, away, beforeAway)
+		check(c, gaps == 1 && slices.Equal(got, []string{four, four, four, later}), "the feed that was away has %q, with %d gaps", got, gaps)
+		a.Start()
+		c.Await("the refill", 3*sim.ConvergeRounds, func() bool { return c.Level() })
+	})
+}
+
 func TestSalvagesThatCannotHaveEnteredOneEditTwiceLeaveNoGap(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 2, KeepChanges: time.Hour}, func(c *sim.Cluster) {

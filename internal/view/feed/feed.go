@@ -157,8 +157,10 @@ type pager struct {
 	eng       *engine.Engine
 	db        *kv.DB
 	repeats   *repeats
-	passed    int  // bytes of the log
-	closed    bool // the next batch would take it past its limit
+	salvages  salvages
+	gapEnd    uint64 // as checkSalvage last gave it
+	passed    int    // bytes of the log
+	closed    bool   // the next batch would take it past its limit
 	documents map[string]*document.View
 	shown     uint64 // how far the log must be synced to show the documents
 }
@@ -180,12 +182,13 @@ func (p *pager) fill(ctx context.Context) error {
 		}
 		for i := 0; i < len(entries) && entries[i].Position <= end && !p.full(); i++ {
 			switch e := &entries[i]; {
+			case e.Position <= p.Next.Position: // it is in a gap
 			case !e.Hole():
 				p.passed += len(e.Batch)
 				if err := p.add(ctx, e); err != nil && len(p.Edits) > 0 {
 					return nil // and the next call meets it
-				} else if errors.Is(err, errRivalSalvage) { // it is like a hole
-					if p.Next.Position = e.Position; p.After != (Position{}) {
+				} else if errors.Is(err, errSalvagedTwice) { // it is like a hole
+					if p.Next.Position = p.gapEnd; p.After != (Position{}) {
 						return wal.ErrDropped
 					}
 				} else if err != nil {
@@ -218,7 +221,8 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 		}
 	}
 	if len(wanted) > 0 {
-		if err := p.checkSalvage(ctx, &b, e.Position); err != nil {
+		var err error
+		if p.gapEnd, err = p.checkSalvage(ctx, &b, e.Position); err != nil {
 			return err
 		} else if repeat, err := p.isRepeat(ctx, &b, e.Position); err != nil {
 			return err
