@@ -3,6 +3,7 @@ package edge
 import (
 	"encoding/json"
 	"errors"
+	"regexp"
 	"slices"
 	"time"
 
@@ -76,6 +77,7 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 	sentAgain := func(label causal.Dot) bool {
 		return outbox.holds(label) && !commit.Receipts.Covers(label) && p.e.hasWrites(label)
 	}
+	extremes := map[keyedStream]bool{}
 	err := each(staged, viewTable.all(), func(key, value []byte) error {
 		if !p.grant.prefixes.Hold(string(key)) || p.comparison.inHole(string(key)) {
 			return nil
@@ -86,7 +88,9 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 		was.Sums = p.e.unsentSums(string(key), was.Sums, is.Sums, sentAgain)
 		for _, orphan := range orphansOf(string(key), was, is, commit) {
 			if err == nil && !sentAgain(orphan.Name) {
-				err = kept.add(orphan)
+				if err = kept.add(orphan); document.IsKey(orphan.Key) && mayHaveExtreme.Match(orphan.Value) {
+					extremes[keyedStream{orphan.Key, orphan.Name.Origin}] = true
+				}
 			}
 		}
 		return err
@@ -99,12 +103,61 @@ func (p *pull) keepOrphans(commit wire.Commit, givenUp causal.Clock) error {
 		err = errors.Join(err, opErr)
 		for i := 0; i < len(op.Writes) && err == nil; i++ {
 			var changed []byte
-			if changed, err = staged.Get(viewTable.key(op.Writes[i].Key)); changed != nil {
+			if changed, err = staged.Get(viewTable.key(op.Writes[i].Key)); changed != nil && p.mayHaveLost(op.label, op.Writes[i].Key, changed) {
 				err = kept.add(Orphan{Write: op.Writes[i], Name: op.label, Author: op.Author, Time: time.UnixMilli(op.time)})
 			}
 		}
 	}
-	return errors.Join(err, kept.flush())
+	return errors.Join(err, kept.flush(), p.stopThinning(extremes))
+}
+
+// mayHaveLost reports whether a key's staged record may lack a write that the view had. After a give-up, even unchanged ones are staged.
+func (p *pull) mayHaveLost(label causal.Dot, key string, staged []byte) bool {
+	was, viewErr := readView(p.e.db.Tree, key)
+	is, err := parseRecord(staged[attemptBytes:])
+	if viewErr != nil || err != nil {
+		return true
+	}
+	counted := slices.ContainsFunc(is.Sums, func(sum causal.Count) bool { return sum.Dot.Origin == label.Origin && sum.Dot.Counter >= label.Counter })
+	return !counted && !namesOf(is, func(*causal.Version) bool { return true }).Has(label) && !lookAlike(byName(was, nil), byName(is, nil))
+}
+
+// A keyedStream stands for one stream's writes of one key.
+type keyedStream struct {
+	key    string
+	stream causal.Origin
+}
+
+var mayHaveExtreme = regexp.MustCompile(`(\$|\\u0024)m(ax|in)"`)
+
+// stopThinning has the outbox thin no value of some streams and keys. It may have chosen those for better ones that are now orphans.
+func (p *pull) stopThinning(lost map[keyedStream]bool) error {
+	if len(lost) == 0 {
+		return nil
+	}
+	strip := func(op operation) (changed bool) {
+		for i, w := range op.Writes {
+			op.Writes[i].Thins = slices.DeleteFunc(w.Thins, func(thin causal.VersionCut) bool { return lost[keyedStream{w.Key, thin.Dot.Origin}] })
+			changed = changed || len(op.Writes[i].Thins) < len(w.Thins)
+		}
+		return changed
+	}
+	for seen, err := range operations(p.e.db.Tree, p.e.state.Load().outbox) {
+		if err != nil || !strip(seen) { // the next update mends damage
+			continue
+		}
+		err = p.e.store(p.ctx, func(b *db.Batch) error {
+			op, err := readOperation(p.e.db.Tree, seen.label)
+			if err = errors.Join(err, op.loadValues(p.e.db.Tree)); err == nil && strip(op) {
+				op.save(b)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // unsentSums takes each of a key's running sums back to before the increments that are sent again.

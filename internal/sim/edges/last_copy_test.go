@@ -199,3 +199,48 @@ func TestAnEdgeKeepsTheValuesOfAnEmptiedSpareAsOrphans(t *testing.T) {
 		y.wantOrphans(wagon + " fitted")
 	})
 }
+
+func TestAnEdgeListsNoIncrementAsLostThatAGiveUpHasLeft(t *testing.T) {
+	for _, others := range []int{0, 5} {
+		t.Run(fmt.Sprint("a member adds ", others), func(t *testing.T) {
+			loneStory(t, func(y yard) {
+				y.atQuarry().add(4)
+				y.atQuarry().add(6)
+				y.atQuarry().put(wagon, "replaced", "")
+				y.settle()
+				y.at(y.a).replace(wagon, "kept")
+				y.settle()
+				y.quarry.Reach()
+				if y.giveUpReceipts(); others > 0 {
+					y.at(y.a).add(others)
+				}
+				y.quarry.Reach(y.a)
+				y.Rounds(100)
+				y.atQuarry().wantCount(10 + others)
+				y.wantOrphans()
+			})
+		})
+	}
+}
+
+func TestAnExtremeIsNotThinnedForBetterOnesThatAreNotSentAgain(t *testing.T) {
+	story(t, func(y yard) {
+		y.settle()
+		q, backup := y.atQuarry(), y.a.Backup()
+		for _, reading := range []string{`{"km":{"$max":400}}`, `{"km":{"$max":300}}`} {
+			_, err := q.Batch(q.ctx, []client.Op{{Key: wagon, Doc: true, Value: []byte(reading)}, {Key: "stock/9", Value: []byte("withdrawn")}})
+			y.Must(err)
+		}
+		q.patch(wagon, `{"km":{"$max":200}}`, "")
+		y.settle()
+		y.quarry.SetPrefixes("wagon/")
+		y.Rounds(60)
+		y.atQuarry().patch(wagon, `{"km":{"$max":100}}`, "")
+		y.settle()
+		y.restoreAll(backup)
+		y.relink(y.quarry)
+		y.settle()
+		y.at(y.b).wantDoc(wagon, `{"km":200}`)
+		y.atQuarry().wantDoc(wagon, `{"km":200}`)
+	})
+}
