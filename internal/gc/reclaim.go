@@ -11,6 +11,7 @@ type restState struct {
 	changes           uint64 // edits and trims, as of the last round
 	rounds            int    // for which that has stood still
 	churn             uint64 // the changes since the last compaction that may have left garbage
+	compactedEarly    uint64 // churn, as of the last compaction that did not wait for stability, and so left some
 	compactedFull     uint64 // changes, as of the last compaction that a full disk asked for
 	installs, entries uint64 // the engine's and the store's counts, as of the last round
 }
@@ -35,7 +36,6 @@ func (r *restState) count(changes, installs, entries uint64) {
 // It is called each round, with the log position after which even stable edits should be kept.
 func (c *Collector) Reclaim(keepAfter uint64) {
 	eng, rest := c.eng, &c.rest
-	// A compaction frees most once the edits are stable. But a member that is away would put that off for days.
 	const roundsToRest, roundsToAwaitStable, changesMin = 3, 60, 64
 	stable := eng.Watermark()
 	clock := eng.Clock()
@@ -54,11 +54,14 @@ func (c *Collector) Reclaim(keepAfter uint64) {
 	}
 
 	sound := !eng.Damage().Any() // or a damaged block may yet be read
+	worthwhile := max(changesMin, eng.Store().Entries()/4)
 	switch {
 	case !resting || !sound:
 		return
-	case (allStable || rest.rounds >= roundsToAwaitStable) && rest.churn >= max(changesMin, eng.Store().Entries()/4):
-		rest.churn = 0
+	case allStable && rest.churn >= worthwhile:
+		rest.churn, rest.compactedEarly = 0, 0
+	case rest.rounds >= roundsToAwaitStable && rest.churn >= rest.compactedEarly+worthwhile: // a member may be away for days
+		rest.compactedEarly = rest.churn
 	case full && rest.churn > 0 && rest.compactedFull != rest.changes: // a few changes may have left much garbage
 		rest.compactedFull = rest.changes
 	default:

@@ -22,3 +22,20 @@ func TestAQuietStoreDropsReplacedValuesWhileAMemberIsAway(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuietStoreDropsItsTombstonesOnceAnAbsentMemberIsBack(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
+		a, _, away := abc(c)
+		fill(a, 0, stocked)
+		settle(c)
+		away.PowerCut()
+		erase(a, 0, stocked)
+		c.Rounds(100)
+		before := a.Status().StoreBytes
+		away.Start()
+		settle(c)
+		c.Rounds(10)
+		check(c, a.Status().StoreBytes < before/2, "the store had %d bytes, and still has %d", before, a.Status().StoreBytes)
+	})
+}
