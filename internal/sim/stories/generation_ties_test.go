@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/sim"
@@ -81,5 +82,27 @@ func TestAnOldDiskThatHasExcusedTheSoundMemberLosesATie(t *testing.T) {
 		c.Heal()
 		c.Rounds(2 * sim.ConvergeRounds)
 		check(c, sound.Node().Ready() && has(excusing, "old_generation"), "the wrong member has given way")
+	})
+}
+
+func TestADiskThatASoundMemberHasFilledWinsATie(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Lamp3", "the refilled member has given way", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+			sound, refilled, old := abc(c)
+			settle(c)
+			isolate(c, old)
+			tie(c, sound, 1)
+			tie(c, old, 9)
+			refilled.Wipe()
+			refilled.Start()
+			c.Must(refilled.Node().Excuse([]string{old.Name}))
+			c.Await("the refill", 2*sim.ConvergeRounds, refilled.Node().Ready)
+			acceptOwnBackup(c, old)
+			sound.PowerCut()
+			c.Heal()
+			c.Rounds(2 * sim.ConvergeRounds)
+			check(c, refilled.Node().Ready(), "the refilled member has given way")
+		})
 	})
 }
