@@ -59,7 +59,7 @@ def tables(site):
 def claim_network():
     """Returns the first three bytes of addresses that no other scene has, and the socket that keeps them."""
     for _ in range(100):
-        net = f"127.{random.randrange(100, 250)}.{random.randrange(1, 255)}"
+        net = f"127.{random.randrange(20, 100)}.{random.randrange(1, 255)}"
         with contextlib.suppress(OSError):
             return net, socket.create_server((net + ".254", 7400))
     raise Setup("no addresses are free")
