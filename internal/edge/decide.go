@@ -79,9 +79,10 @@ type delivery struct {
 	doubted uint64 // the operation that the home's last answer said is in doubt
 	shown   uint64 // the last that has been pushed behind one in doubt
 	waiting string // why the last push did not get through
-	// follows is an operation in another of the edge's streams, which the next one to push was last found to wait for.
-	follows causal.Dot
-	unshown *causal.Clock // the labels for whose vouchers the last answer asked
+	// follows is an operation in another of the edge's streams, which the one numbered follower was found to wait for.
+	follows  causal.Dot
+	follower uint64
+	unshown  *causal.Clock // the labels for whose vouchers the last answer asked
 }
 
 // observed is the step before each look at a stream. installed says that a comparison has ended since the last.

@@ -64,7 +64,7 @@ func (p *pusher) step(now time.Time) (wait time.Duration) {
 	p.installs = st.installs
 	// The longest overdue go first, so streams that only wait cannot keep out the one that they wait for.
 	free := slices.DeleteFunc(slices.Collect(maps.Keys(st.outbox)), func(id causal.Origin) bool {
-		return p.deliveries[id].sent >= st.outbox[id].last || p.unsent(p.deliveries[id].follows)
+		return p.deliveries[id].sent >= st.outbox[id].last || p.heldBack(id)
 	})
 	slices.SortFunc(free, func(a, b causal.Origin) int { return p.deliveries[a].due.Compare(p.deliveries[b].due) })
 	for _, id := range free {
@@ -88,6 +88,12 @@ func (p *pusher) unsent(label causal.Dot) bool {
 	return p.e.state.Load().outbox.pending(label) && p.deliveries[label.Origin].sent < label.Counter
 }
 
+// heldBack reports whether a stream's next operation is known to follow an unsent one. It needs mu.
+func (p *pusher) heldBack(id causal.Origin) bool {
+	d := p.deliveries[id]
+	return d.follower == d.sent+1 && p.unsent(d.follows)
+}
+
 // holdBack ends a request before its first operation that follows an unsent one. Its home could only wait,
 // and a chain through many restarts would then be sent in a time that grows with the square of its length.
 func (p *pusher) holdBack(request *wire.Push) {
@@ -96,7 +102,7 @@ func (p *pusher) holdBack(request *wire.Push) {
 	for i, op := range request.Ops {
 		if j := slices.IndexFunc(op.After, p.unsent); j >= 0 {
 			if d := p.deliveries[request.Stream]; i == 0 {
-				d.follows, d.waiting = op.After[j], ""
+				d.follows, d.follower, d.waiting = op.After[j], request.First, ""
 				p.deliveries[request.Stream] = d
 			}
 			request.Ops, request.Hashes = request.Ops[:i], request.Hashes[:i+1]

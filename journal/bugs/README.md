@@ -407,6 +407,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Kiosk1: Go's UpdateDoc took a cleared struct that it could not find for a removal](bug-kiosk1-a-cleared-struct-was-taken-for-a-removal.md) | 2027-01-10 | Fixed |
 | [Kiosk11: Go's UpdateDoc refused every update of a document that lacked a struct with a Counter](bug-kiosk11-a-counter-kept-a-zero-struct-in.md) | 2027-01-10 | Fixed |
 | [Kiosk12b: An edge lost a `$max` that it sent again, for better ones that it did not](bug-kiosk12b-an-edge-thinned-for-orphans.md) | 2027-01-10 | Fixed |
+| [Kiosk14: An edge's two streams waited for each other after their home lost its disk](bug-kiosk14-two-streams-waited-for-each-other.md) | 2027-01-10 | Fixed |
 | [Kiosk2: Go's UpdateDoc gave an element's undeclared fields to another](bug-kiosk2-undeclared-fields-went-to-another-element.md) | 2027-01-10 | Fixed |
 | [Kiosk2b: Go's UpdateDoc takes edits that look like one removal or insertion for that](bug-kiosk2b-edits-that-look-like-a-removal.md) | 2027-01-10 | Open |
 | [Kiosk5: A tablet's one remake made every later save in doubt too](bug-kiosk5-one-remake-made-every-later-save.md) | 2027-01-10 | Fixed |
