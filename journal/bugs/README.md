@@ -596,6 +596,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Pledge1: A quiet store stayed at twice its size while a member was away](bug-pledge1-a-quiet-store-keeps-its-garbage.md) | 2027-01-10 | Fixed |
 | [Pledge2: A retry with another token was told of a write that was only in memory](bug-pledge2-a-retry-is-told-of-a-write-in-memory.md) | 2027-01-10 | Fixed |
 | [Pledge3: While a member is away, a record grows with each start of an edge that writes it](bug-pledge3-edges-ancestors-grow-the-store.md) | 2027-01-10 | Open |
+| [Pledge4: An edge's writes wait a minute too long if its home hangs just after an outage](bug-pledge4-home-hangs-just-after-an-outage.md) | 2027-01-10 | Open |
 | [Points1: A data race at the start of a removed member](bug-points1-race-at-a-removed-members-start.md) | 2027-01-09 | Fixed |
 | [Preload1: The judge took a salvage's delete for an invented edit](bug-preload1-salvage-of-an-unrecorded-key.md) | 2027-01-09 | In force |
 | [Probe1: A key refused every write after release 2.0 had taken a joined context](bug-probe1-a-copied-span-refused-every-context.md) | 2027-01-09 | Fixed |
