@@ -57,11 +57,6 @@ func markRead(v reflect.Value) {
 	counterEditor{edit: func(c *Counter, field string) { c.field = field }, inPlace: true}.walk(v, "/")
 }
 
-// unmark undoes markRead, since omitzero does not leave out a struct whose Counter is marked.
-func unmark(v reflect.Value) {
-	counterEditor{edit: func(c *Counter, _ string) { c.field = "" }, inPlace: true}.walk(v, "/")
-}
-
 // encodedFields returns those of a struct that JSON may have.
 func encodedFields(v reflect.Value) (fields []reflect.Value) {
 	for i := range v.NumField() {
@@ -85,6 +80,11 @@ func withoutZeroCounts(v reflect.Value) reflect.Value {
 	return editedCopy(v, "/", func(c *Counter, field string) {
 		c.shownAsNew, c.shownAsReplaced = true, c.field != field && c.read == 0
 	})
+}
+
+// unmarked returns a copy of v as if markRead had not been called.
+func unmarked(v reflect.Value) reflect.Value {
+	return editedCopy(v, "/", func(c *Counter, _ string) { c.field = "" })
 }
 
 func editedCopy(v reflect.Value, field string, edit func(*Counter, string)) reflect.Value {

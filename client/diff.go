@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math/big"
 	"reflect"
 	"slices"
@@ -33,6 +32,8 @@ type differ struct {
 	outline json.RawMessage
 	// inArray says that paths lead through an array, so that nothing can be put at one.
 	inArray bool
+	// leftOut says that paths lead through a struct that omitzero would leave out, but for the marks of its Counters.
+	leftOut bool
 }
 
 // diff returns the merge patch for a field, or nil if it has not changed.
@@ -142,12 +143,7 @@ func (d differ) array(f field) (any, error) {
 	for i, element := range stored {
 		alike[string(was[i])] = append(alike[string(was[i])], element)
 	}
-	old, unplaced := elements(f.before), maps.Clone(alike) // the stored elements, in the order in which the caller was shown them
-	for i, element := range old {
-		if texts := unplaced[string(element)]; len(texts) > 0 {
-			old[i], unplaced[string(element)] = texts[0], texts[1:]
-		}
-	}
+	old, sent := withHidden(elements(f.before), alike), withHidden(is, alike)
 	kept, added := map[string]bool{}, false
 	for i, element := range is {
 		if texts := alike[string(element)]; len(texts) > 0 {
@@ -167,21 +163,61 @@ func (d differ) array(f field) (any, error) {
 			return nil, unseen
 		}
 	}
-	if mayBeEdited(elements(f.before), old, is) || !d.readsAlike(f.path, is, elements(f.after)) { // some element was taken for another
+	if d.mayBeEdited(f, old, sent) || !d.readsAlike(f.path, is, elements(f.after)) { // some element was taken for another
 		return nil, unseen
 	}
 	return is, nil
 }
 
+// withHidden returns some elements, with its stored text in place of each that hides a field. alike has those texts, in order.
+func withHidden(shown []json.RawMessage, alike map[string][]json.RawMessage) []json.RawMessage {
+	all, used := slices.Clone(shown), map[string]int{}
+	for i, element := range shown {
+		if texts, n := alike[string(element)], used[string(element)]; n < len(texts) && hidesField(texts[n], element) {
+			all[i] = texts[n]
+		}
+		used[string(element)]++
+	}
+	return all
+}
+
 // mayBeEdited reports whether an element with undeclared fields has left its place, other than by insertions alone or removals alone.
 // Edits that make elements look as others did cannot be told from that.
-func mayBeEdited(shown, stored, sent []json.RawMessage) bool {
-	for i, element := range stored {
-		if (i >= len(sent) || !bytes.Equal(element, sent[i])) && hidesField(element, shown[i]) {
-			return !isSubsequence(stored, sent) && !isSubsequence(sent, stored)
+func (d differ) mayBeEdited(f field, old, sent []json.RawMessage) bool {
+	if isSubsequence(old, sent) || isSubsequence(sent, old) {
+		return false
+	}
+	for i, shown := range elements(f.before) {
+		if bytes.Equal(old[i], shown) || i < len(sent) && bytes.Equal(old[i], sent[i]) {
+			continue
+		}
+		filled := withoutZeros(old[i]) // since a declared zero may be left out too
+		array, _ := d.recodeAt(f.path, []json.RawMessage{filled})
+		if alone := elements(array); len(alone) != 1 || hidesField(filled, alone[0]) {
+			return true
 		}
 	}
 	return false
+}
+
+// nonZeros has a value of the same kind for each that omitempty leaves out.
+var nonZeros = map[string]string{`false`: `true`, `0`: `1`, `""`: `"1"`, `[]`: `[null]`, `{}`: `{"1":null}`}
+
+func withoutZeros(value json.RawMessage) json.RawMessage {
+	if other, isZero := nonZeros[string(value)]; isZero {
+		return json.RawMessage(other)
+	} else if object := members(value); object != nil {
+		for name, member := range object {
+			object[name] = withoutZeros(member)
+		}
+		return replaced(nil, nil, object)
+	} else if array := elements(value); array != nil {
+		for i, element := range array {
+			array[i] = withoutZeros(element)
+		}
+		return replaced(nil, nil, array)
+	}
+	return value
 }
 
 func isSubsequence(part, whole []json.RawMessage) bool {

@@ -149,3 +149,27 @@ func TestUpdateDocReordersElementsThatHaveNoUndeclaredField(t *testing.T) {
 	wantSent(t, `{"Log":[{"at":9007199254740993},{"at":1.50}]}`, func(w *struct{ Log []any }) { slices.Reverse(w.Log) },
 		`{"Log":[{"at":1.50},{"at":9007199254740993}]}`, nil)
 }
+
+func TestUpdateDocTellsADeclaredZeroFromAnUndeclaredOneInAnElementThatMoves(t *testing.T) {
+	type job struct {
+		ID   string
+		Done bool           `json:",omitempty"`
+		Note string         `json:",omitempty"`
+		Km   int            `json:",omitempty"`
+		Tags []string       `json:",omitempty"`
+		Bins map[string]int `json:",omitempty"`
+	}
+	reverse := func(w *struct{ Jobs []job }) { slices.Reverse(w.Jobs) }
+	for name, zero := range map[string]string{"Done": `false`, "Note": `""`, "Km": `0`, "Tags": `[]`, "Bins": `{}`} {
+		first := `{"ID":"b","` + name + `":` + zero + `}`
+		wantSent(t, `{"Jobs":[`+first+`,{"ID":"a"}]}`, reverse, `{"Jobs":[{"ID":"a"},`+first+`]}`, nil)
+		wantSent(t, `{"Jobs":[{"ID":"b","other":`+zero+`},{"ID":"a"}]}`, reverse, ``, client.ErrUnseenField)
+	}
+}
+
+func TestUpdateDocRemovesOneOfTwoElementsThatAreOnlySpelledApart(t *testing.T) {
+	type check struct{ State, By string }
+	const failed = `{"State":"failed","By":"al","why":"crack"}`
+	wantSent(t, `{"Checks":[{"State":"ok","By":"al"},`+failed+`,{"By":"al","State":"ok"}]}`, func(w *struct{ Checks []check }) { w.Checks = w.Checks[1:] },
+		`{"Checks":[`+failed+`,{"State":"ok","By":"al"}]}`, nil)
+}

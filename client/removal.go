@@ -22,7 +22,8 @@ func isRemoved(v reflect.Value, names []string) bool {
 	var found []reflect.Value
 	switch name := pointerUnescaper.Replace(names[0]); v.Kind() {
 	case reflect.Map:
-		found = entriesNamed(v, name)
+		// The document still has whatever the names lead through. So if the map seems to lack that, its key was not found.
+		found = slices.DeleteFunc(entriesNamed(v, name), func(entry reflect.Value) bool { return !entry.IsValid() && len(names) > 1 })
 	case reflect.Struct:
 		found = fieldsNamed(v, name)
 	}

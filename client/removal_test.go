@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
 )
@@ -77,6 +78,11 @@ func inEveryPlace[P any](edit func(*P), check func(place string, opaque bool, se
 	try("in a named embedded field", false)(patchSent(`{"in":`+door+`}`, func(v *named) { edit(&v.Part) }))
 	try("under a text key", false)(patchSent(`{"a/b":`+door+`}`, func(v *map[string]*Way) { edit(&(*v)["a/b"].Part) }))
 	try("under an integer key", false)(patchSent(`{"7":`+door+`}`, func(v *map[int]*Way) { edit(&(*v)[7].Part) }))
+	try("under a key that is never read as itself", true)(patchSent(`{"2027-01-10T08:00:00+05:30":`+door+`}`, func(v *map[time.Time]*Way) {
+		for _, way := range *v {
+			edit(&way.Part)
+		}
+	}))
 	try("in a wrapper", true)(patchSent(door, func(v *wrapper[Way]) { edit(&v.Door.Part) }))
 	try("in a wrapper's pointer", true)(patchSent(door, func(v *wrapper[*Way]) { edit(&v.Door.Part) }))
 }

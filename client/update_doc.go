@@ -80,21 +80,19 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 	if err := json.Unmarshal(doc.Doc, &value); err != nil {
 		return nil, fmt.Errorf("decode the document %s: %w", doc.Key, err)
 	}
+	markRead(reflect.ValueOf(&value).Elem())
 	whole := field{stored: doc.Doc}
 	if whole.before, err = marshal(&value); err != nil {
 		return nil, err
 	}
-	markRead(reflect.ValueOf(&value).Elem())
 	if err := change(&value); err != nil {
 		return nil, err
 	}
-	read, withoutZeros := asRead(reflect.ValueOf(&value)), withoutZeroCounts(reflect.ValueOf(&value))
-	unmark(reflect.ValueOf(&value).Elem())
 	if whole.after, err = marshal(&value); err != nil {
 		return nil, err
 	}
 	if hasOperator(whole.after) {
-		if whole.read, err = marshal(read.Interface()); err != nil {
+		if whole.read, err = marshal(asRead(reflect.ValueOf(&value)).Interface()); err != nil {
 			return nil, err
 		}
 	}
@@ -109,11 +107,15 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 	if err != nil {
 		return nil, err
 	}
-	marked, err := marshal(withoutZeros.Interface())
+	marked, err := marshal(withoutZeroCounts(reflect.ValueOf(&value)).Interface())
 	if err != nil {
 		return nil, err
 	}
-	if err := d.checkZeros(field{stored: whole.stored, before: whole.before, after: marked}); err != nil || changed == nil {
+	plain, err := marshal(unmarked(reflect.ValueOf(&value)).Interface())
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkZeros(field{stored: whole.stored, before: whole.before, after: marked, read: plain}); err != nil || changed == nil {
 		return nil, err
 	}
 	patch, err := marshal(changed)

@@ -14,6 +14,7 @@ import (
 // A plain field reads as zero, however its type spells that, where the document has no value: the field is absent or in conflict, or the element
 // is null. If it is still zero afterwards, the caller may have set it so, or left it. Sending it could invent a value, and
 // leaving it out could lose one. A counter is never in doubt, so f.after must show none as 0.
+// f.read is the value with no Counter marked.
 func (d differ) checkZeros(f field) error {
 	if f.before == nil || bytes.Equal(f.stored, f.before) && len(d.conflicts) == 0 {
 		return nil
@@ -26,7 +27,7 @@ func (d differ) checkZeros(f field) error {
 		return d.checkZeroElements(f, is)
 	}
 	switch {
-	case f.stored != nil && string(f.stored) != "null", !bytes.Equal(f.before, f.after), meansNone(f.after):
+	case d.leftOut, f.stored != nil && string(f.stored) != "null", !bytes.Equal(f.before, f.after), meansNone(f.after):
 		return nil
 	case d.inConflict(f.path):
 		return fmt.Errorf("%s: %w", f.path, ErrUnseenConflict)
@@ -46,11 +47,11 @@ func meansNone(value json.RawMessage) bool {
 }
 
 func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
-	stored, was := members(f.stored), allMembers(f.before)
+	stored, was, plain := members(f.stored), allMembers(f.before), allMembers(f.read)
 	twins := d.twinsAt(f.path, stored, was)
 	for _, name := range slices.Sorted(maps.Keys(is)) {
-		member := field{path: f.path + "/" + pointerEscaper.Replace(name), stored: stored[name], before: was[name], after: is[name]}
-		if d.zeroesConflict(member) {
+		member := field{path: f.path + "/" + pointerEscaper.Replace(name), stored: stored[name], before: was[name], after: is[name], read: plain[name]}
+		if string(member.after) == replacedCount && d.inConflict(member.path) {
 			return fmt.Errorf("%s: %w", member.path, ErrUnseenConflict)
 		} else if member.before == nil {
 			if string(member.after) == "null" && d.conflicted(member.path) { // a map's entry was set to nil
@@ -63,23 +64,13 @@ func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 				member.stored = stored[other]
 			}
 		}
-		if err := d.checkZeros(member); err != nil {
+		inner := d
+		inner.leftOut = d.leftOut || plain != nil && member.read == nil && opens(member.after, '{')
+		if err := inner.checkZeros(member); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// zeroesConflict reports whether a zero Counter has replaced one that is in conflict: the field itself, or one inside it if it was left out.
-func (d differ) zeroesConflict(f field) bool {
-	if f.before == nil && len(d.conflicts) > 0 {
-		for name, value := range members(f.after) {
-			if d.zeroesConflict(field{path: f.path + "/" + pointerEscaper.Replace(name), after: value}) {
-				return true
-			}
-		}
-	}
-	return string(f.after) == replacedCount && d.inConflict(f.path)
 }
 
 // checkZeroElements checks the elements that the array still seems to have, wherever they now stand. The others are sent whole.

@@ -126,10 +126,12 @@ func TestUpdateDocLeavesOutAZeroStructThoughItHasACounter(t *testing.T) {
 	const contested = `{},"conflicts":[{"path":"/Spares/Count"}]`
 	for _, stored := range []string{`{}`, contested, `{"Spares":{"Count":0}}`, `{"Spares":{"Count":0,"Bin":"","by":"jo"}}`} {
 		wantSent(t, stored, func(w *wagon) { w.Status = "fit" }, `{"Status":"fit"}`, nil)
-		wantSent(t, stored, func(w *wagon) { w.Spares.Count.Add(2) }, `{"Spares":{"Bin":"","Count":{"$inc":2}}}`, nil)
 	}
+	wantSent(t, `{}`, func(w *wagon) { w.Spares.Bin = "a" }, `{"Spares":{"Bin":"a"}}`, nil)
+	wantSent(t, `{}`, func(w *wagon) { w.Spares.Count.Add(2) }, ``, client.ErrUnseenField) // Bin may have been set, or left
+	wantSent(t, `{"Spares":{"Count":0,"Bin":""}}`, func(w *wagon) { w.Spares.Count.Add(2) }, `{"Spares":{"Count":{"$inc":2}}}`, nil)
+	wantSent(t, `{"Spares":{"Count":0,"Bin":"a"}}`, func(w *wagon) { w.Spares.Bin = "" }, `{"Spares":{"Bin":""}}`, nil)
+	wantSent(t, contested, func(w *wagon) { w.Spares.Bin = "a" }, `{"Spares":{"Bin":"a"}}`, nil)
 	wantSent(t, contested, func(w *wagon) { w.Spares.Count = client.Counter{} }, ``, client.ErrUnseenConflict)
-	wantSent(t, contested, func(w *wagon) { w.Spares = spares{}; w.Spares.Count.Add(2) }, ``, client.ErrUnseenConflict)
-	wantSent(t, `{"Spares":{"Count":0}}`, func(w *wagon) { w.Spares = spares{}; w.Spares.Count.Add(2) }, `{"Spares":{"Bin":"","Count":2}}`, nil)
-	wantSent(t, `{"Spares":{"Count":3,"Bin":"a"}}`, func(w *wagon) { w.Spares.Bin = "" }, `{"Spares":{"Bin":""}}`, nil)
+	wantSent(t, contested, func(w *wagon) { w.Spares = spares{} }, ``, client.ErrUnseenConflict)
 }

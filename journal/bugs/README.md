@@ -935,6 +935,10 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [View9b: The feed listed an edge's write again once its first making had left the log](bug-view9b-second-making-after-the-log.md) | 2027-01-09 | Fixed |
 | [Vow1: An edge on an old image repeats a retry while one parent is down](bug-vow1-greeting-ends-with-one-parent.md) | 2027-01-09 | Fixed |
 | [Vow2: A block in capitals missed some names](bug-vow2-block-and-case.md) | 2027-01-09 | Fixed |
+| [Wicket1: Go's UpdateDoc refused to sort elements that had a declared zero](bug-wicket1-a-declared-zero-stopped-a-sort.md) | 2027-01-10 | Fixed |
+| [Wicket2: Go's UpdateDoc took a map's key that it could not find for a removal](bug-wicket2-a-key-that-was-not-found.md) | 2027-01-10 | Fixed |
+| [Wicket3: Go's UpdateDoc refused to remove one of two equal elements](bug-wicket3-twins-that-were-spelled-apart.md) | 2027-01-10 | Fixed |
+| [Wicket4: Go's UpdateDoc set the fields beside a Counter that it added to](bug-wicket4-an-increment-set-its-neighbours.md) | 2027-01-10 | Fixed |
 | [Works1: A backup that had excused the sound member could outrank it](bug-works1-an-excused-backup-outranks-its-cluster.md) | 2027-01-10 | Fixed |
 | [Works2: A member that had once accepted stale data ranked as an old disk for good](bug-works2-an-accepted-disk-ranks-low-for-good.md) | 2027-01-10 | Fixed |
 | [Works3: An import of a backup of 1.0 waits for increments that 1.0 later folded](bug-works3-an-import-waits-for-folded-increments.md) | 2027-01-10 | Open |

@@ -6,8 +6,10 @@
 
 **Cause.** Each `Counter` is marked with its field, so the struct was not zero, and was encoded. Its plain field was then a zero with no stored value.
 
-**Fix.** The value is encoded before it is marked, and is unmarked before it is encoded again. A zero `Counter` that replaces a conflict inside such a struct is still refused.
+**Fix.** The zeros of a struct are in no doubt if the value leaves it out once it is unmarked. An update that adds to the `Counter` is still refused until the plain field is a pointer, or is tagged, as the guide asks.
+
+**What failed.** Finding the patch from unmarked values: [Wicket4](bug-wicket4-an-increment-set-its-neighbours.md).
 
 **Test.** `TestUpdateDocLeavesOutAZeroStructThoughItHasACounter`.
 
-**Cost.** Each update walks its value twice more.
+**Cost.** Each update copies and encodes its value once more.
