@@ -125,6 +125,8 @@ type run struct {
 	suspects causal.DotSet
 	// unproved are those among them that are suspect only for want of hashes. The cluster has passed them, and they precede every unsent edit.
 	unproved causal.DotSet
+	// unrecorded are the suspects that later salvages need not doubt.
+	unrecorded causal.DotSet
 	// withheld are the lost edits that this run holds back, and withheldBefore those that earlier runs did.
 	withheld       []causal.Range
 	withheldBefore causal.DotSet
@@ -211,7 +213,7 @@ func (r *run) fence() error {
 
 // facts returns what the roster lacks: the folders' own facts that still hold, and the revocation of their contexts.
 func (r *run) facts(members *roster.Roster) (facts []roster.Fact) {
-	had, s := r.Replica.Cover(), &roster.Salvage{Forked: r.suspects, Void: r.suspects}
+	had, s := r.Replica.Cover(), &roster.Salvage{Forked: r.suspects.Without(r.unrecorded), Void: r.suspects}
 	var theirs causal.Epoch
 	for _, f := range r.folders {
 		facts = append(facts, members.Lacking(f.roster)...)

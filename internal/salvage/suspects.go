@@ -14,6 +14,9 @@ import (
 // would show it, so an origin that cannot be compared counts too, if it is a folder's own or its member has doubted it.
 // Its suspect dots follow the last that is stable, or whose hash shows it to be common. Those of an earlier salvage
 // stay suspect, since a member that took parts of both lives may be found only afterwards.
+//
+// A salvage that has shown no fork, and whose folders have gone no further than the cluster, records its doubt only up to the
+// cluster's head. Such a doubt does not pass to folders that are shown to hold the cluster's branch.
 func (r *run) findSuspects() error {
 	members, err := r.Replica.Roster(r.ctx)
 	if err != nil {
@@ -28,14 +31,19 @@ func (r *run) findSuspects() error {
 		return err
 	}
 	var suspects []causal.Range
+	sound := map[causal.Origin]bool{}
 	for origin, parties := range origins {
 		finding, named := verdict(parties), slices.Contains(r.Forked, origin.Member())
 		// Another member's folder that nobody can judge is no sign of a fork, as it would be none if it were salvaged alone.
 		own := slices.DeleteFunc(slices.Clone(parties), func(p party) bool { return p.member != 0 && p.member != origin.Member() })
 		doubted := finding == causal.Unknown && verdict(own) == causal.Unknown && r.isFolders(origin) || len(parties) > 0 && r.foundForked(origin)
-		if !named && !doubted && finding != causal.Forked {
+		unshown := !named && finding != causal.Forked && !r.foundForked(origin)
+		if sound[origin] = unshown && finding == causal.Same; !named && !doubted && finding != causal.Forked {
 			continue
-		} else if !named && finding != causal.Forked && !r.foundForked(origin) {
+		} else if unshown {
+			if head := r.Replica.Head(origin).Counter; !slices.ContainsFunc(parties, func(p party) bool { return p.tip.Counter > head }) {
+				r.unrecorded = r.unrecorded.Union(causal.DotSet{causal.After(origin, head)})
+			}
 			if unproved, judged, err := r.judgeByContents(origin); err != nil {
 				return err
 			} else if judged {
@@ -55,7 +63,8 @@ func (r *run) findSuspects() error {
 	slices.Sort(r.report.Forked)
 	r.suspects, r.report.Forked = causal.NewDotSet(suspects...), slices.Compact(r.report.Forked)
 	for _, earlier := range members.Salvages() {
-		r.suspects, r.withheldBefore = r.suspects.Union(earlier.Forked), r.withheldBefore.Union(earlier.Withheld)
+		inherited := earlier.Forked.Of(func(last causal.Dot) bool { return !sound[last.Origin] || last == causal.After(last.Origin, 0).Last() })
+		r.suspects, r.withheldBefore = r.suspects.Union(inherited), r.withheldBefore.Union(earlier.Withheld)
 	}
 	return nil
 }

@@ -944,6 +944,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Works3: An import of a backup of 1.0 waits for increments that 1.0 later folded](bug-works3-an-import-waits-for-folded-increments.md) | 2027-01-10 | Open |
 | [Works4: A salvage admitted a depot that had been closed, and waited for it](bug-works4-a-salvage-admits-a-closed-depot.md) | 2027-01-10 | Fixed |
 | [Works5: The feed lists a salvaged edit again when its original arrives](bug-works5-feed-repeats-a-forced-salvage.md) | 2027-01-10 | Fixed |
+| [Works6: The salvage of a restored folder made a sound folder's unsent writes suspect](bug-works6-salvaged-backup-passes-for-a-resume.md) | 2027-01-10 | Fixed |
 | [Wreck1: Salvages of each other's copies dropped them all](bug-wreck1-salvages-drop-every-copy.md) | 2027-01-09 | Fixed |
 | [Wreck2: Two salvages with one number let a revoked context through](bug-wreck2-salvages-with-one-number.md) | 2027-01-09 | Fixed |
 | [Wreck3: A batch that waited for an edge was never entered](bug-wreck3-batch-waits-for-an-edge-for-good.md) | 2027-01-09 | Fixed |
