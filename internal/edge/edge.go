@@ -107,7 +107,9 @@ func Open(opts Options) (_ *Edge, err error) {
 	}
 	e.link.init(e)
 	e.pusher.init(e)
-	for _, work := range []func(){e.follow, e.hearParents, e.pusher.run, e.report, e.keepPolicy, e.maintain, e.takeCensuses} {
+	clock := e.clock.Clone() // before any pull
+	e.workers.Go(func() { e.hearParents(clock) })
+	for _, work := range []func(){e.follow, e.pusher.run, e.report, e.keepPolicy, e.maintain, e.takeCensuses} {
 		e.workers.Go(work)
 	}
 	return e, nil

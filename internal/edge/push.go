@@ -192,10 +192,8 @@ func (e *Edge) assemble(ctx context.Context, id causal.Origin, d delivery, size 
 		doubtful = e.allowed(asideFile, id)
 	}
 	aside := d.doubted == d.sent+1 && doubtful > d.sent
-	if aside || remake && d.doubted > 0 {
-		size++ // so that the answer says whether the next is in doubt too
-	}
 	if aside {
+		size++ // so that the answer says whether the next is in doubt too
 		if err := e.setAside(ctx, causal.Dot{Origin: id, Counter: d.doubted}); err != nil {
 			return request, "", err
 		}

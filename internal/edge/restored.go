@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/wire"
@@ -108,13 +109,14 @@ func (e *Edge) heed(ctx context.Context, session engine.Session, err error) {
 
 // hearParents runs once after a start, until each parent has answered. The disk's other life may have moved to another parent,
 // whose receipts the pull cannot bring while its own parent is down or cut off.
-func (e *Edge) hearParents() {
+// clock is the view's at the start.
+func (e *Edge) hearParents(clock causal.Clock) {
 	var asked, heard sync.WaitGroup
 	st := e.state.Load()
 	if st.unready() == nil || st.AcceptedStale { // or else checkSource asks them
 		for _, address := range e.opts.Parents {
 			asked.Add(1)
-			heard.Go(func() { e.hearParent(address, sync.OnceFunc(asked.Done)) })
+			heard.Go(func() { e.hearParent(address, clock, sync.OnceFunc(asked.Done)) })
 		}
 	}
 	asked.Wait()
@@ -126,18 +128,19 @@ func (e *Edge) hearParents() {
 }
 
 // hearParent returns once the disk has every write that a parent knows of, or is known to be stale. It calls asked after each try.
-// If an operator has accepted a loss, the parent's receipts only put retries in doubt.
-func (e *Edge) hearParent(address string, asked func()) {
+// The parent's receipts only put retries in doubt if an operator has accepted a loss, or if it lacks some of the clock.
+// The edge cannot have moved to such a parent, which may have been removed by force.
+func (e *Edge) hearParent(address string, clock causal.Clock, asked func()) {
 	defer asked()
 	for pause, doubted := retryMin, false; ; pause = nextRetry(pause) {
 		if link := e.link.state(); link.address == address && link.following { // its pull has brought them
 			return
 		} else if link.address != address && e.state.Load().unready() == nil {
-			switch lacking, err := e.askReceipts(address); {
+			switch lacking, stalled, err := e.askReceipts(address, clock); {
 			case err != nil:
 			case len(lacking) == 0:
 				return
-			case !e.state.Load().AcceptedStale:
+			case !stalled && !e.state.Load().AcceptedStale:
 				if e.heedReceipts(e.ctx, lacking, (*meta).distrustDisk) == nil {
 					e.link.restart()
 					return
@@ -153,21 +156,19 @@ func (e *Edge) hearParent(address string, asked func()) {
 }
 
 // askReceipts returns a parent's receipts for operations that the disk never wrote. One that has no such call gives none.
-func (e *Edge) askReceipts(address string) (lacking []wire.Receipt, _ error) {
-	known := wire.Known{Started: true}
-	e.peek(func() { known.Clock = e.clock.Clone() })
-	said, err := e.askPolicy(e.ctx, address, known)
+func (e *Edge) askReceipts(address string, clock causal.Clock) (lacking []wire.Receipt, stalled bool, _ error) {
+	said, err := e.askPolicy(e.ctx, address, wire.Known{Started: true, Clock: clock})
 	if err != nil && refusalOf(err).Status != http.StatusNotFound {
-		return nil, err
+		return nil, false, err
 	}
 	for id, made := range said.Receipts {
 		if s, err := readStream(e.db.Tree, id); err != nil {
-			return nil, err
+			return nil, false, err
 		} else if made > s.last {
 			lacking = append(lacking, wire.Receipt{Stream: id, Made: made})
 		}
 	}
-	return lacking, nil
+	return lacking, said.Stalled, nil
 }
 
 // heedReceipts makes a change if a parent has a receipt for operations that the disk never wrote.

@@ -279,6 +279,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Disks9: a member that had lost its roster acted as if it knew it](bug-disks9-every-copy-of-the-roster.md) | 2027-01-05 | Fixed |
 | [Documents1: A recovered patch showed beside a value that its writer had deleted](bug-documents1-recovered-patch.md) | 2027-01-05 | Fixed |
 | [Dusk1: An edge on an old image answers, though its other parent knows that it is old](bug-dusk1-an-old-edge-answers-though-a-parent-knows.md) | 2027-01-10 | Fixed |
+| [Dusk1b: An edge on an old image answers, if it restarts before it reaches the parent that knows](bug-dusk1b-an-old-image-that-has-restarted.md) | 2027-01-10 | Open |
 | [Dusk2: An edge on an old image repeats a retry if its other parent missed its first call](bug-dusk2-the-other-parent-is-asked-once.md) | 2027-01-10 | Fixed |
 | [Dusk3: Go's UpdateDoc dropped the undeclared fields of a cleared struct that shadows a field](bug-dusk3-a-shadowed-field-hid-a-struct.md) | 2027-01-10 | Fixed |
 | [Dusk4: Go's UpdateDoc dropped the undeclared fields of a cleared struct that has a default](bug-dusk4-a-default-hid-a-cleared-struct.md) | 2027-01-10 | Fixed |
@@ -445,6 +446,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lab1: A benchmark that missed the bound on convergence exited with 0](bug-lab1-missed-bound-exits-0.md) | 2027-01-05 | Fixed |
 | [Label1: A salvage loses the writes of a member that was added later](bug-label1-copy-bans-itself.md) | 2027-01-08 | Fixed |
 | [Lamp1: A store that was compacted during an absence was not compacted after it](bug-lamp1-no-compaction-after-an-absence.md) | 2027-01-10 | Fixed |
+| [Lamp2: A CSV's count is doubled at a member whose lines have a steady delay](bug-lamp2-import-beyond-a-long-line.md) | 2027-01-10 | Open |
 | [Lamp3: A member that was refilled while another was excused can give way to that one's old backup](bug-lamp3-a-refilled-disk-ties-with-a-backup.md) | 2027-01-10 | Open |
 | [Last1: An emptied spare is neither sent nor kept](bug-last1-emptied-spare-is-no-orphan.md) | 2027-01-09 | Fixed |
 | [Last2: An import at an edge doubles a count just after its parent is cut off](bug-last2-import-at-an-edge-after-a-cut.md) | 2027-01-09 | Fixed |
@@ -939,6 +941,9 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Wicket2: Go's UpdateDoc took a map's key that it could not find for a removal](bug-wicket2-a-key-that-was-not-found.md) | 2027-01-10 | Fixed |
 | [Wicket3: Go's UpdateDoc refused to remove one of two equal elements](bug-wicket3-twins-that-were-spelled-apart.md) | 2027-01-10 | Fixed |
 | [Wicket4: Go's UpdateDoc set the fields beside a Counter that it added to](bug-wicket4-an-increment-set-its-neighbours.md) | 2027-01-10 | Fixed |
+| [Wicket5: An edge's remake sent its whole backlog again for each write](bug-wicket5-a-remake-sent-the-backlog-for-each-write.md) | 2027-01-10 | Fixed |
+| [Wicket6: A parent that had been removed by force stopped a sound edge](bug-wicket6-a-removed-parent-stopped-an-edge.md) | 2027-01-10 | Fixed |
+| [Wicket7: An edge loses a `$max` that it sends again, if a member had beaten the better ones](bug-wicket7-thinned-for-values-that-the-view-lacks.md) | 2027-01-10 | Open |
 | [Works1: A backup that had excused the sound member could outrank it](bug-works1-an-excused-backup-outranks-its-cluster.md) | 2027-01-10 | Fixed |
 | [Works2: A member that had once accepted stale data ranked as an old disk for good](bug-works2-an-accepted-disk-ranks-low-for-good.md) | 2027-01-10 | Fixed |
 | [Works3: An import of a backup of 1.0 waits for increments that 1.0 later folded](bug-works3-an-import-waits-for-folded-increments.md) | 2027-01-10 | Open |

@@ -13,4 +13,4 @@ A comparison that began before the disk was known to be stale installs nothing.
 
 **Tests.** `TestAnEdgeOnAnOldImageAnswersNothingOnceItsOtherParentIsInReach`, `TestAnAcceptedLossLastsOnlyUntilTheEdgeHasCaughtUp`, and this bug's scene.
 
-**Cost.** If the edge has already pulled from its first parent, it may say `stale_disk` until the cut heals, or until a start with `--accept-stale-data`. An image that is taken while a loss is accepted carries that acceptance.
+**Cost.** If the edge has already pulled from its first parent, it may say `stale_disk` until the cut heals, or until a start with `--accept-stale-data`. An image that is taken while a loss is accepted carries that acceptance. [Wicket6](bug-wicket6-a-removed-parent-stopped-an-edge.md) narrowed this fix, and left [Dusk1b](bug-dusk1b-an-old-image-that-has-restarted.md).

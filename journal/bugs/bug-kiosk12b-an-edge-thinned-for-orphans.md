@@ -12,4 +12,4 @@
 
 **Test.** `TestAnExtremeIsNotThinnedForBetterOnesThatAreNotSentAgain`.
 
-**Cost.** That key keeps each reading that is sent again, until its next write.
+**Cost.** That key keeps each reading that is sent again, until its next write. [Wicket7](bug-wicket7-thinned-for-values-that-the-view-lacks.md) remains.

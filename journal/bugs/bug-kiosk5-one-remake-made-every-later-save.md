@@ -6,8 +6,8 @@
 
 **Cause.** The home ended the doubt of the whole stream. That suited an edge's `--remake`, which is for all its writes.
 
-**Fix.** A remake is for one operation, and the receipt stays in doubt. An edge asks for each in turn, as it does to set them aside.
+**Fix.** A tablet's remake is for one operation, and the receipt stays in doubt. An edge's, which has hashes, is still for all: see [Wicket5](bug-wicket5-a-remake-sent-the-backlog-for-each-write.md).
 
 **Tests.** `TestATabletsRemakeLeavesItsNextSaveInDoubt`. `TestAnEdgesRemakeMakesEveryWriteInDoubt` shows that an edge's still makes them all.
 
-**Cost.** An edge's `--remake` takes a round trip for each write, and two at an edge of 2.0.
+**Cost.** None.

@@ -12,4 +12,4 @@
 
 **Test.** `TestAMemberIsInTouchOnlyAsOfTheSummariesWhoseEditsItHas`, and this bug's scene.
 
-**Cost.** An import of such numbers waits a round or two longer, and for any backlog that most members have.
+**Cost.** An import of such numbers waits a round or two longer, and for any backlog that most members have. [Lamp2](bug-lamp2-import-beyond-a-long-line.md) remains.

@@ -305,7 +305,10 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 		unmade, err := p.shownUnmade(op, batch.Edits, past.giveUps)
 		if err != nil {
 			return nil, next, err
-		} else if next.InDoubt = !unmade; next.InDoubt && !harmless(batch.Edits) && !(unblocked(push, i) && push.Remake) {
+		}
+		// An edge's remake is for all its writes. A tablet, which sends no hashes, asks for each.
+		remake := unblocked(push, i) && push.Remake
+		if next.InDoubt = !unmade && !(remake && len(push.Hashes) > 0); next.InDoubt && !harmless(batch.Edits) && !remake {
 			return nil, next, doubtful("%s is in doubt: its receipt was given up, so it may have been made and replaced since", label)
 		}
 	}

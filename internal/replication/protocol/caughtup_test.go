@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 )
 
@@ -57,4 +58,23 @@ func TestAMemberIsInTouchOnlyAsOfTheSummariesWhoseEditsItHas(t *testing.T) {
 			t.Errorf("it has all but the latest edit, and was last in touch %s ago", r.at.Sub(at))
 		}
 	}
+}
+
+func TestAMemberAllowsForItsLinesSteadyDelay(t *testing.T) {
+	bugtest.ExpectFailure(t, "Lamp2", `after its last summaries were sent`, func(t *testing.T) {
+		const delay = 800 * time.Millisecond
+		r := newRig(t)
+		for peer := causal.MemberID(2); peer <= rigMembers; peer++ {
+			r.connect(peer, Status{}, nil)
+		}
+		r.pass(3 * r.Round)
+		sentAt := r.at.Add(-delay) // every message is so late, and a member sees only how their delays differ
+		for peer := range r.peers {
+			r.hear(peer, Message{Summary: &Summary{}})
+		}
+		r.pass(r.Round)
+		if at, _ := r.CaughtUpAt(r.at, r.Timeout); r.SurelyInTouchAt(at).After(sentAt) {
+			t.Errorf("it is in touch as of %s after its last summaries were sent", r.SurelyInTouchAt(at).Sub(sentAt))
+		}
+	})
 }

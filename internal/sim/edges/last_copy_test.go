@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/sim"
@@ -223,24 +224,39 @@ func TestAnEdgeListsNoIncrementAsLostThatAGiveUpHasLeft(t *testing.T) {
 	}
 }
 
+// resendReadings has the quarry send two readings again after a restore, and not the two better ones.
+func (y yard) resendReadings(beforeRestore func()) {
+	y.settle()
+	q, backup := y.atQuarry(), y.a.Backup()
+	for _, reading := range []string{`{"km":{"$max":400}}`, `{"km":{"$max":300}}`} {
+		_, err := q.Batch(q.ctx, []client.Op{{Key: wagon, Doc: true, Value: []byte(reading)}, {Key: "stock/9", Value: []byte("withdrawn")}})
+		y.Must(err)
+	}
+	q.patch(wagon, `{"km":{"$max":200}}`, "")
+	y.settle()
+	y.quarry.SetPrefixes("wagon/")
+	y.Rounds(60)
+	y.atQuarry().patch(wagon, `{"km":{"$max":100}}`, "")
+	y.settle()
+	beforeRestore()
+	y.restoreAll(backup)
+	y.relink(y.quarry)
+	y.settle()
+	y.at(y.b).wantDoc(wagon, `{"km":200}`)
+	y.atQuarry().wantDoc(wagon, `{"km":200}`)
+}
+
 func TestAnExtremeIsNotThinnedForBetterOnesThatAreNotSentAgain(t *testing.T) {
-	story(t, func(y yard) {
-		y.settle()
-		q, backup := y.atQuarry(), y.a.Backup()
-		for _, reading := range []string{`{"km":{"$max":400}}`, `{"km":{"$max":300}}`} {
-			_, err := q.Batch(q.ctx, []client.Op{{Key: wagon, Doc: true, Value: []byte(reading)}, {Key: "stock/9", Value: []byte("withdrawn")}})
-			y.Must(err)
-		}
-		q.patch(wagon, `{"km":{"$max":200}}`, "")
-		y.settle()
-		y.quarry.SetPrefixes("wagon/")
-		y.Rounds(60)
-		y.atQuarry().patch(wagon, `{"km":{"$max":100}}`, "")
-		y.settle()
-		y.restoreAll(backup)
-		y.relink(y.quarry)
-		y.settle()
-		y.at(y.b).wantDoc(wagon, `{"km":200}`)
-		y.atQuarry().wantDoc(wagon, `{"km":200}`)
+	story(t, func(y yard) { y.resendReadings(func() {}) })
+}
+
+func TestAnExtremeIsNotThinnedForEmptiedOnesThatAMemberHadBeaten(t *testing.T) {
+	bugtest.ExpectFailure(t, "Wicket7", `is \{"km":100\}, want \{"km":200\}`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.resendReadings(func() {
+				y.at(y.a).patch(wagon, `{"km":{"$max":700}}`, y.at(y.a).doc(wagon).Context)
+				y.settle()
+			})
+		})
 	})
 }

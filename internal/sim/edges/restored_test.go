@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/disk"
@@ -239,5 +240,41 @@ func TestAnAcceptedLossLastsOnlyUntilTheEdgeHasCaughtUp(t *testing.T) {
 		if doc, err := y.atQuarry().GetDoc(y.T.Context(), stock); err == nil && string(doc.Doc) != `{"n":2}` {
 			y.T.Errorf("it takes another old image for the loss that was accepted, and shows %s", doc.Doc)
 		}
+	})
+}
+
+// Its former disk's write is at a parent that has stayed cut off, as one that was removed by force does.
+func TestAnEdgeOnANewDiskIsNotStoppedByAParentThatItCouldNotHaveMovedTo(t *testing.T) {
+	story(t, func(y yard) {
+		y.Partition(y.a)
+		y.atQuarry().add(1)
+		y.Rounds(3)
+		y.at(y.b).put(wagon, "shown", "")
+		y.quarry.Reach(y.b)
+		y.quarry.Options.Parents = []string{"http://b"}
+		y.quarry.Restore(sim.NewDisk().Image())
+		y.quarry.Settle()
+		y.atQuarry().want(wagon, "shown")
+		y.quarry.Options.Parents = []string{"http://a", "http://b"}
+		y.quarry.Restart()
+		y.Rounds(5)
+		y.quarry.Reach(y.a, y.b)
+		y.Rounds(10)
+		y.atQuarry().want(wagon, "shown")
+	})
+}
+
+func TestAnEdgeOnAnOldImageAnswersNothingThoughItHasRestartedOnTheOtherSideOfACut(t *testing.T) {
+	bugtest.ExpectFailure(t, "Dusk1b", `it shows old`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.bootOldImage(y.a)
+			y.at(y.a).put("wagon/8", "which b lacks", "")
+			y.Rounds(10)
+			y.atQuarry().want("wagon/8", "which b lacks")
+			y.quarry.Reach(y.a, y.b)
+			y.quarry.Restart()
+			y.Rounds(5)
+			y.wantNoOldAnswer()
+		})
 	})
 }

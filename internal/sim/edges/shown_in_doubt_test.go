@@ -1,6 +1,7 @@
 package edges_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -64,6 +65,35 @@ func TestAnEdgesRemakeMakesEveryWriteInDoubt(t *testing.T) {
 		y.Await("the remakings", 15, func() bool { return y.quarry.Status().Edge.Pending == 0 })
 		for _, key := range keys {
 			y.at(y.a).want(key, strings.Repeat("x", 200))
+		}
+	})
+}
+
+func TestAnEdgesRemakeSendsItsBacklogOnlyAFewTimes(t *testing.T) {
+	loneStory(t, func(y yard) {
+		const photos, photoBytes = 60, 2000
+		q := y.atQuarry()
+		q.put(wagon, "so that there is a receipt", "")
+		y.settle()
+		y.quarry.Reach()
+		for i := range photos {
+			var photo string
+			for len(photo) < photoBytes {
+				photo += rand.Text()
+			}
+			q.put(fmt.Sprint("wagon/photo/", i), photo, "")
+			q.put(fmt.Sprint("wagon/draft/", i), "x", "")
+			q.remove(fmt.Sprint("wagon/draft/", i))
+		}
+		y.giveUpReceipts()
+		y.quarry.Reach(y.a)
+		y.Await("the edge to say why it waits", 200, y.inDoubt)
+		y.Rounds(30)
+		before := y.quarry.Line.Sent.Load()
+		y.remake()
+		y.settle()
+		if sent := y.quarry.Line.Sent.Load() - before; sent > 3*photos*photoBytes {
+			y.T.Errorf("it sent %d bytes", sent)
 		}
 	})
 }
