@@ -448,6 +448,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Lamp1: A store that was compacted during an absence was not compacted after it](bug-lamp1-no-compaction-after-an-absence.md) | 2027-01-10 | Fixed |
 | [Lamp2: A CSV's count is doubled at a member whose lines have a steady delay](bug-lamp2-import-beyond-a-long-line.md) | 2027-01-10 | Open |
 | [Lamp3: A member that was refilled while another was excused can give way to that one's old backup](bug-lamp3-a-refilled-disk-ties-with-a-backup.md) | 2027-01-10 | Open |
+| [Lamp4: A restart forgets that a quiet store is worth compacting](bug-lamp4-a-restart-forgets-the-garbage.md) | 2027-01-10 | Open |
 | [Last1: An emptied spare is neither sent nor kept](bug-last1-emptied-spare-is-no-orphan.md) | 2027-01-09 | Fixed |
 | [Last2: An import at an edge doubles a count just after its parent is cut off](bug-last2-import-at-an-edge-after-a-cut.md) | 2027-01-09 | Fixed |
 | [Last3: A restart during the first fill waits for a stranger](bug-last3-restart-during-the-first-fill.md) | 2027-01-09 | Fixed |

@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -25,6 +26,21 @@ func TestAQuietStoreDropsReplacedValuesWhileAMemberIsAway(t *testing.T) {
 
 func TestAQuietStoreDropsItsTombstonesOnceAnAbsentMemberIsBack(t *testing.T) {
 	t.Parallel()
+	eraseDuringAnAbsence(t, func(*sim.Cluster, *sim.Member) {})
+}
+
+func TestAQuietStoreDropsItsTombstonesThoughItsMemberHasRestarted(t *testing.T) {
+	t.Parallel()
+	bugtest.ExpectFailure(t, "Lamp4", "and still has", func(t *testing.T) {
+		eraseDuringAnAbsence(t, func(c *sim.Cluster, m *sim.Member) {
+			c.Must(m.Stop())
+			m.Start()
+		})
+	})
+}
+
+// eraseDuringAnAbsence wants the room of deleted records back, whatever their member does before the absent one returns.
+func eraseDuringAnAbsence(t *testing.T, meanwhile func(*sim.Cluster, *sim.Member)) {
 	sim.Run(t, sim.Config{Members: 3, LogLimit: tinyLog, Memory: tinyMemory}, func(c *sim.Cluster) {
 		a, _, away := abc(c)
 		fill(a, 0, stocked)
@@ -33,6 +49,7 @@ func TestAQuietStoreDropsItsTombstonesOnceAnAbsentMemberIsBack(t *testing.T) {
 		erase(a, 0, stocked)
 		c.Rounds(100)
 		before := a.Status().StoreBytes
+		meanwhile(c, a)
 		away.Start()
 		settle(c)
 		c.Rounds(10)
