@@ -3,6 +3,7 @@
 package clients_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"testing"
 
@@ -83,5 +84,82 @@ func TestATabletRepeatsNoSaveOfflineInAStoreThatRelease2FilledAgain(t *testing.T
 		y.toLeeds.setUp(true)
 		got := tab.run(`await tablet.flush(); await eventually(() => stated("kept"), 0); return (await doc("a/stock")).pads`)
 		y.want("the pads after the repeat", got, raw(`-4`))
+	})
+}
+
+func TestATabletThatIsEvictedAndClosedDuringAPushMakesItsRepeatOnce(t *testing.T) {
+	needTablet(t)
+	bugtest.ExpectFailure(t, "Kiosk4b", `the stock after the repeat: got map\[pads:-8\]`, func(t *testing.T) {
+		y := newYard(t, newTabletStage(t), "van")
+		tab := y.openTab()
+		tab.run(`await tablet.ready()`)
+		deliver := y.evictDuringAPush(tab)
+		tab.run(`await tablet.close()`)
+		tab = y.openTab()
+		tab.run(`await tablet.ready()`)
+		deliver()
+		y.wantOneDraw(tab)
+	})
+}
+
+// The delete is in the lane of saves that follow. A later save keeps the put's lane from being called stable with that.
+func TestATabletsPutThatStaysInItsOutboxDoesNotOutlastItsDelete(t *testing.T) {
+	needTablet(t)
+	bugtest.ExpectFailure(t, "Kiosk3b", `the deleted key: got \[fit\]`, func(t *testing.T) {
+		y := newYard(t, newTabletStage(t), "van")
+		backups := y.backUpAll()
+		tab := y.offlineTab()
+		must(t, y.Members()[1].Stop())
+		tab.run(`
+			const photo = async () => ({ op: "put", key: P + "photo", value: new Uint8Array(1e6), context: (await tablet.get(P + "photo")).context });
+			await tablet.batch([await photo()]);
+			await tablet.close();
+			tablet = await Tablet.open(options);
+			const { context } = await tablet.put(P + "7", "fit");
+			await tablet.batch([{ op: "delete", key: P + "7", context }, await photo()]);
+			for (let i = 0; i < 18; i++) await tablet.batch([await photo()]);`)
+		y.toYork.setUp(true)
+		tab.run(`await tablet.flush()`)
+		y.toYork.setUp(false)
+		must(t, y.Start(t.Context()))
+		// Once another tablet's later save is stable, so are this one's.
+		newYard(t, y.stage, "witness").openTab().run(`await tablet.put(P + "1", "1"); await eventually(() => stated("kept"), 0)`)
+		must(t, y.Members()[1].Stop())
+		tab.run(`await tablet.put(P + "8", "later")`)
+		y.pushUnheard("8", "later")
+		y.toYork.setUp(true)
+		tab.run(`await eventually(() => stated("kept"), 2)`)
+		y.restoreAll(backups)
+		y.patch(y.atYork, "news", `{"n":1}`)
+		y.setOnline(true)
+		y.want("the deleted key", tab.run(`await eventually(() => doc("news"), { n: 1 }); return texts("7")`), raw(`[]`))
+	})
+}
+
+func TestATabletTakesBackAPrefixThatDoesNotFit(t *testing.T) {
+	needTablet(t)
+	bugtest.ExpectFailure(t, "Kiosk6", `dropping the prefix: got disk_full`, func(t *testing.T) {
+		y := newYard(t, newTabletStage(t), "van")
+		y.fill(4000, func(int) string {
+			noise := make([]byte, 1000)
+			rand.Read(noise)
+			return fmt.Sprintf(`{"noise":"%x"}`, noise)
+		})
+		y.converge()
+		y.setOnline(false)
+		y.setQuota(4e6)
+		tab := y.openTab()
+		tab.run(`await tablet.configure({ prefixes: [P + "a/"] })`)
+		y.setOnline(true)
+		tab.run(`
+			await tablet.ready();
+			await tablet.configure({ prefixes: [P + "a/", P + "part/"] });
+			await eventually(async () => (await stated("error"))?.code, "disk_full")`)
+		y.setOnline(false)
+		y.setQuota(2e6) // so that no room is left over, once saves have used what the browser had counted on
+		got := tab.run(`
+			for (let i = 0; await tablet.put(P + "a/" + i, "x".repeat(1000)).catch(() => false); i++);
+			return tablet.configure({ prefixes: [P + "a/"] }).then(() => "ok", ({ code }) => code)`)
+		y.want("dropping the prefix", got, "ok")
 	})
 }

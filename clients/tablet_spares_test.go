@@ -245,6 +245,51 @@ func TestATabletEmptiesItsSparesInTheOrderOfWriting(t *testing.T) {
 	y.want("the saves at the tablet", got, raw(`[[],["8"]]`))
 }
 
+func TestATabletsLimitDropsItsSparesInTheOrderOfWriting(t *testing.T) {
+	t.Parallel()
+	deleteThenPassTheLimit(t, func(y *yard, tab *tab) {
+		must(t, y.Start(t.Context()))
+		tab.run(`await eventually(() => stated("kept"), 0)`)
+	})
+}
+
+// deleteThenPassTheLimit has a tablet put a value in the lane of saves that follow, delete it, and save 18 MB, while Leeds is down.
+// It then calls settle, restores a backup that never had the value, and checks that this stays deleted.
+func deleteThenPassTheLimit(t *testing.T, settle func(*yard, *tab)) {
+	y := newYard(t, newTabletStage(t), "van")
+	tab := y.offlineTab()
+	const put = `for (const key of [P + "7", P + "9"]) await tablet.put(key, %q, (await tablet.get(key)).context);`
+	tab.run(fmt.Sprintf(put, "stopped"))
+	y.pushUnheard("9", "stopped") // so that the backup has what the later put follows
+	backups := y.backUpAll()
+	must(t, y.Members()[1].Stop())
+	tab.run(`await tablet.close(); tablet = await Tablet.open(options); await tablet.put(P + "8", "8");` + fmt.Sprintf(put, "fit"))
+	y.toYork.setUp(true)
+	tab.run(`
+		await tablet.flush();
+		await tablet.delete(P + "7", (await tablet.get(P + "7")).context);
+		for (let i = 0; i < 18; i++) await tablet.put(P + "photo/" + i, new Uint8Array(1e6));
+		await tablet.flush()`)
+	settle(y, tab)
+	y.restoreAll(backups)
+	y.patch(y.atYork, "news", `{"n":1}`)
+	y.setOnline(true)
+	got := tab.run(`await eventually(() => doc("news"), { n: 1 }); await tablet.flush(); return (await texts("7")).includes("fit")`)
+	y.want("whether the deleted value is back", got, raw(`false`))
+}
+
+// pushUnheard lets an offline tablet send its saves to York, and hear nothing, until a key has a value there.
+func (y *yard) pushUnheard(key, value string) {
+	y.toYork.loseAnswers(true)
+	y.toYork.setUp(true)
+	y.await("the save to reach York", func() bool {
+		item, err := y.atYork.Get(y.t.Context(), y.name+"/"+key)
+		return err == nil && len(item.Siblings) == 1 && string(item.Siblings[0].Value) == value
+	})
+	y.toYork.setUp(false)
+	y.toYork.loseAnswers(false)
+}
+
 func (y *yard) backUpAll() string {
 	t := y.t
 	backups := t.TempDir()

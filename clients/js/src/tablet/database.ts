@@ -99,6 +99,8 @@ export class Database {
   readonly reserve: Reserve;
   /** The tokens whose edges' lists have this store's idempotency keys. They outlast an eviction. */
   formerTokens: string[] = [];
+  /** This tab's pushes that are under way. They outlast an eviction too. */
+  readonly pushes = new Set<Promise<void>>();
   #connection?: Promise<IDBDatabase>;
   #opened = false;
   #closed = false;
@@ -129,6 +131,12 @@ export class Database {
     const value = await this.#transact("readwrite", body);
     this.onChange();
     return value;
+  }
+
+  /** Keeps a push among {@link pushes} until it ends. */
+  pushing(push: Promise<void>): Promise<void> {
+    this.pushes.add(push);
+    return push.finally(() => this.pushes.delete(push));
   }
 
   /** Transactions that have begun still end. */

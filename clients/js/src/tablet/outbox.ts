@@ -205,11 +205,13 @@ async function layPending(tx: Transaction, keys: string[]): Promise<void> {
 
 /** Notes that every member has some operations, and makes spares of all that are both stable and in the view. */
 export async function dropStable(tx: Transaction, stable: Clock): Promise<void> {
-  let narrow = false;
-  for (const [id, stream] of tx.head.streams) {
+  const leaving = [...tx.head.streams].map(([id, stream]) => {
     stream.stable = Math.max(stream.stable, stable.get(id) ?? 0);
-    const through = Math.min(stream.stable, madeThrough(stream));
-    if (await keepSpares(tx, stream, await placesOf(tx, id, stream.dropped, through))) narrow = true;
+    return { id, stream, through: Math.min(stream.stable, madeThrough(stream)) };
+  });
+  const places = await Promise.all(leaving.map(({ id, stream, through }) => placesOf(tx, id, stream.dropped, through)));
+  const narrow = await keepSpares(tx, places.flat());
+  for (const { id, stream, through } of leaving) {
     await deleteOperations(tx, id, through);
     stream.dropped = Math.max(stream.dropped, through);
     if (!stream.open && stream.dropped === stream.last) tx.head.streams.delete(id);

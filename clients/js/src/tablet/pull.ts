@@ -96,6 +96,7 @@ export class Pull {
     const { installs, recalled = "", hasRecalled } = await this.db.read(({ head }) => head);
     // Release 2.0 filled stores without them. If this fails, the next pull tries again.
     if (installs > 0) return hasRecalled ? undefined : this.#recall(this.#token, recalled).catch(() => undefined);
+    await Promise.allSettled(this.db.pushes); // those of the last store may yet add to the list
     await this.#recall(this.#token, recalled).catch((error) => {
       if (error?.status !== 404) throw error;
       throw refusal("syncing", `${this.url} cannot list idempotency keys: upgrade it from release 2.0 to fill a tablet`);

@@ -177,7 +177,7 @@ export class Pusher {
     for (const { id, stream, attempts } of unsent) {
       const held = this.#busyHomes.has(stream.home) || (attempts.follows && this.#isUnmade(head, attempts.follows));
       const due = attempts.made < stream.last && attempts.notBefore <= performance.now();
-      if (due && !held) void this.#push(head, id, stream, attempts);
+      if (due && !held) void this.db.pushing(this.#push(head, id, stream, attempts));
     }
     const waiting = [...this.#attempts.values()].find((attempts) => attempts.waiting)?.waiting;
     if (waiting !== this.tabs.state.waiting) this.tabs.announce({ waiting });

@@ -94,9 +94,13 @@ export async function isSpare(tx: Transaction, stream: string, number: number): 
   return (await result<Key[]>(tx.table("meta").getAllKeys(sparesBelow()))).some(matches);
 }
 
-/** Copies some of a stream's operations, which are about to leave the outbox. It reports whether {@link narrowSpares} is due. */
-export async function keepSpares(tx: Transaction, { home, token }: Stream, places: Place[]): Promise<boolean> {
+/**
+ * Copies some operations that are about to leave the outbox. It reports whether {@link narrowSpares} is due.
+ * Spares are dropped in the order in which they are kept. That must be the order of writing, or a put could outlast its delete.
+ */
+export async function keepSpares(tx: Transaction, places: Place[]): Promise<boolean> {
   if (places.length === 0) return false;
+  places.sort(([a], [b]) => a - b);
   const [meta, newest] = [tx.table("meta"), await endKey(tx, "prev")];
   let total = newest ? newest[1] + newest[6] + rowBytes : 0;
   const keys = places.map((place): Key => {
@@ -106,6 +110,7 @@ export async function keepSpares(tx: Transaction, { home, token }: Stream, place
   });
   const keep = async (key: Key) => {
     const operation = await result<Queued>(tx.table("outbox").get(key.slice(3)));
+    const { home, token } = tx.head.streams.get(key[4]) as Stream;
     meta.put({ operation, home, token } satisfies Spare, key);
     return operation.keys;
   };

@@ -211,7 +211,7 @@ export class Tablet {
       const first = await firstPending(tx);
       return first && prepare(tx, { ...first, count: 1, unblock: true, remake });
     });
-    if (request) await pushUnblocked(this.#db, this.#link(), request, signal);
+    if (request) await this.#db.pushing(pushUnblocked(this.#db, this.#link(), request, signal));
   }
 
   /** Has each save that is pending now kept here and not made, if its home finds it in doubt. Later ones can then go. */
