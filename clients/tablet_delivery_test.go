@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/lab/shaper"
 )
@@ -260,4 +262,56 @@ func storesNoDeadParts(y *yard) {
 		}
 		const { tables } = await (await import("/tablet/dump.mjs")).dump("depot-ledger/default");
 		same([JSON.stringify(tables.view).length < 20_000, Object.keys(await doc("wagon")).length], [true, 11]);`)
+}
+
+// A and B are its two lanes. A-2 follows B-1, and B-3 follows A-3, which is unsent when the home loses them all.
+func TestATabletsStreamsDoNotWaitForEachOtherAfterTheirHomeLosesItsDisk(t *testing.T) {
+	t.Parallel()
+	y := newYard(t, newTabletStage(t), "van")
+	tab := y.offlineTab()
+	y.Network.Isolate(shaper.Reset, 0)
+	passOnly := func(path string) {
+		for _, other := range []string{wire.PullPath, wire.PushPath} {
+			y.toYork.faults.Store(other, answerWith(http.StatusServiceUnavailable, `{}`))
+		}
+		y.toYork.faults.Delete(path)
+		y.toYork.CloseClientConnections()
+	}
+	awaitMade := func(key, value string) {
+		y.await(value, func() bool {
+			item, _ := y.atYork.Get(t.Context(), "van/"+key)
+			return slices.ContainsFunc(item.Siblings, func(s client.Sibling) bool { return string(s.Value) == value })
+		})
+	}
+	tab.run(`
+		globalThis.save = (value, ...keys) => tablet.batch(keys.map((key) => ({ op: "put", key: P + key, value })));
+		await save("first", 1);
+		await tablet.close();
+		tablet = await Tablet.open(options);
+		await save("A-1", 8);
+		await save("B-1", 1, 2)`)
+	passOnly(wire.PushPath)
+	y.toYork.setUp(true)
+	awaitMade("8", "A-1")
+	awaitMade("2", "B-1")
+	passOnly("")
+	tab.run(`await save("B-2", 1)`)
+	passOnly(wire.PullPath)
+	tab.run(`await eventually(() => stated("pending"), 1)`)
+	passOnly(wire.PushPath)
+	tab.run(`await save("A-2", 2)`)
+	awaitMade("2", "A-2")
+	awaitMade("1", "B-2")
+	tab.run(`await sleep(1000)`) // for the answers
+	passOnly("")
+	tab.run(`await save("A-3", 9); await save("B-3", 1, 9); await sleep(2000)`)
+
+	y.york.Kill()
+	must(t, y.york.Wipe())
+	y.Network.Heal()
+	must(t, y.york.Start(t.Context()))
+	passOnly(wire.PullPath)
+	tab.run(`await eventually(async () => (await stated("lostAt")) instanceof Date)`)
+	y.toYork.faults.Clear()
+	tab.run(`await tablet.flush()`)
 }

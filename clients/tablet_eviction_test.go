@@ -52,7 +52,23 @@ func TestAnEvictedTabletAwaitsItsLastPushBeforeItTakesARepeat(t *testing.T) {
 	tab := y.openTab()
 	tab.run(`await tablet.ready()`)
 	deliver := y.evictDuringAPush(tab)
-	tab.run(`await tablet.ready({ signal: AbortSignal.timeout(2000) }).catch(() => undefined)`) // time enough to fill too soon
+	tab.run(`await tablet.ready({ signal: AbortSignal.timeout(6000) }).catch(() => undefined)`) // time enough to fill too soon
 	deliver()
 	y.wantOneDraw(tab)
+}
+
+// restoreDevice has a tablet draw pads after a backup of its device, and then restores that. It returns an offline tab.
+func (y *yard) restoreDevice() *tab {
+	y.openTab().run(`await tablet.put(P + "7", "stopped"); await tablet.flush(); await tablet.close()`)
+	y.killBrowser()
+	backup := y.t.TempDir()
+	run(y.t, ".", "cp", "-a", y.profile+"/Default", backup)
+	y.startBrowser()
+	y.openTab().run(`await ` + drawPads + `; await tablet.flush()`)
+	y.converge()
+	y.killBrowser()
+	y.setOnline(false)
+	y.profile = backup
+	y.startBrowser()
+	return y.openTab()
 }

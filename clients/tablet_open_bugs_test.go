@@ -163,3 +163,14 @@ func TestATabletTakesBackAPrefixThatDoesNotFit(t *testing.T) {
 		y.want("dropping the prefix", got, "ok")
 	})
 }
+
+func TestATabletFromABackupMakesARepeatOnce(t *testing.T) {
+	needTablet(t)
+	bugtest.ExpectFailure(t, "Kiosk10", `the stock after the repeat: got map\[pads:-8\]`, func(t *testing.T) {
+		y := newYard(t, newTabletStage(t), "van")
+		tab := y.restoreDevice()
+		y.toYork.setUp(true)
+		tab.run(`await eventually(() => doc("a/stock"), { pads: -4 })`)
+		y.wantOneDraw(tab)
+	})
+}

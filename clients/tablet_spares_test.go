@@ -333,3 +333,16 @@ func TestATabletWhoseSlowClockIsPutRightKeepsItsSpares(t *testing.T) {
 		tablet = await Tablet.open(options);
 		await eventually(() => stated("connected"))`, "", `doc("a/stock")`, `{"pads":-4}`)
 }
+
+func TestATabletThinsNoReadingForBetterOnesThatItHasEmptied(t *testing.T) {
+	t.Parallel()
+	restoreOnlyMember(t,
+		`tablet.put(P + "a/1", "1");
+		for (const km of [400, 300])
+			await tablet.batch([{ op: "patch", key: P + "a/7", patch: { km: max(km) } }, { op: "put", key: P + "b/" + km, value: "x" }]);
+		for (const km of [200, 100]) await tablet.patch(P + "a/7", { km: max(km) })`,
+		`await tablet.configure({ prefixes: [P + "a/", P + "news"] });
+		const flush = tablet.flush.bind(tablet);
+		tablet.flush = () => refused("set_aside", flush())`,
+		`doc("a/7")`, `{"km":200}`)
+}

@@ -22,6 +22,6 @@ A repeat gets the first `dot`, and a context that is refused as any of the evict
 What remains:
 
 - A new store learns only what its parent has. So it [chooses that with care](where-an-empty-edge-fills.md).
-- A store that is restored from a backup of the device does not read the list again.
+- A store that is restored from a backup of the device [does not read the list again](bugs/bug-kiosk10-a-restored-tablet-makes-a-repeat-twice.md).
 - The last 30 days of records stay for an edge that never makes another keyed save.
 - A member whose clock is over 30 days ahead deletes them early.

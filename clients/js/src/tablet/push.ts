@@ -5,7 +5,7 @@ import { isAside, keepAside, streamsAside } from "./aside.js";
 import { readProgress } from "./commit.js";
 import type { Database, Head, Stream, Transaction } from "./database.js";
 import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
-import { clockOf, nextOperations } from "./outbox.js";
+import { clockOf, nextOperations, type Queued } from "./outbox.js";
 import { type Dot, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes, encodePush, type Push } from "./requests.js";
@@ -44,7 +44,7 @@ interface Attempts {
   /** The most that the next push may have, and how many times the usual time it is given. */
   bytes: number;
   slowness: number;
-  /** An operation of another stream, which the next one to push was last found to wait for. */
+  /** An operation of another stream, which the next one to push was last found to wait for. It lapses if `made` moves. */
   follows?: Dot;
   /** The last push was refused, perhaps for a later operation, so the next has only one. */
   refused: boolean;
@@ -85,7 +85,9 @@ export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared
     .map((op) => ({ ...op, after: op.after.filter(isKept) }));
   // A write may have thinned a value for better ones of a stream, which will now never be made.
   const unsure = await streamsAside(tx);
-  for (const { writes } of operations.filter(({ label }) => label.counter <= (stream.asideThrough ?? 0))) {
+  // They were set aside by the page, or by an install that found them lost.
+  const mayPrecede = (op: Queued) => op.label.counter <= (stream.asideThrough ?? 0) || op.installs < tx.head.installs;
+  for (const { writes } of operations.filter(mayPrecede)) {
     for (const write of writes) write.thins = write.thins.filter(({ dot }) => !unsure.has(dot.origin));
   }
   // One that has been set aside goes without its writes, even to a restored home that does not doubt it.
@@ -205,11 +207,13 @@ export class Pusher {
       slowness: 1,
       refused: false,
     };
+    const { made } = attempts;
     if (attempts.installs !== installs || (attempts.receipt === receipt && since - attempts.since > doubtAfterMs)) {
       Object.assign(attempts, { made: receipt, receipt, installs, since });
     } else if (attempts.receipt !== receipt) {
       Object.assign(attempts, { made: Math.max(attempts.made, receipt), receipt, since });
     }
+    if (attempts.made !== made) attempts.follows = undefined;
     this.#attempts.set(id, attempts);
     return attempts;
   }
