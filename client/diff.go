@@ -200,12 +200,14 @@ func (d differ) mayBeEdited(f field, old, sent []json.RawMessage) bool {
 	return false
 }
 
-// nonZeros has a value of the same kind for each that omitempty leaves out.
-var nonZeros = map[string]string{`false`: `true`, `0`: `1`, `""`: `"1"`, `[]`: `[null]`, `{}`: `{"1":null}`}
+// nonZeros has a value of the same kind for each that omitempty leaves out, other than a number.
+var nonZeros = map[string]string{`false`: `true`, `""`: `"1"`, `[]`: `[null]`, `{}`: `{"1":null}`}
 
 func withoutZeros(value json.RawMessage) json.RawMessage {
 	if other, isZero := nonZeros[string(value)]; isZero {
 		return json.RawMessage(other)
+	} else if isNumber(value) && !isRounded(value, json.RawMessage(`0`)) {
+		return json.RawMessage(`1`)
 	} else if object := members(value); object != nil {
 		for name, member := range object {
 			object[name] = withoutZeros(member)

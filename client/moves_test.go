@@ -156,11 +156,12 @@ func TestUpdateDocTellsADeclaredZeroFromAnUndeclaredOneInAnElementThatMoves(t *t
 		Done bool           `json:",omitempty"`
 		Note string         `json:",omitempty"`
 		Km   int            `json:",omitempty"`
+		Wear float64        `json:",omitempty"`
 		Tags []string       `json:",omitempty"`
 		Bins map[string]int `json:",omitempty"`
 	}
 	reverse := func(w *struct{ Jobs []job }) { slices.Reverse(w.Jobs) }
-	for name, zero := range map[string]string{"Done": `false`, "Note": `""`, "Km": `0`, "Tags": `[]`, "Bins": `{}`} {
+	for name, zero := range map[string]string{"Done": `false`, "Note": `""`, "Km": `0`, "Wear": `0.0`, "Tags": `[]`, "Bins": `{}`} {
 		first := `{"ID":"b","` + name + `":` + zero + `}`
 		wantSent(t, `{"Jobs":[`+first+`,{"ID":"a"}]}`, reverse, `{"Jobs":[{"ID":"a"},`+first+`]}`, nil)
 		wantSent(t, `{"Jobs":[{"ID":"b","other":`+zero+`},{"ID":"a"}]}`, reverse, ``, client.ErrUnseenField)

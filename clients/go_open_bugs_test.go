@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/bugtest"
@@ -190,6 +191,21 @@ func TestGoTriesEachEntryWithoutAllTheOthersThoughItsTypeNeedsOne(t *testing.T) 
 			t.Fatal(err)
 		} else if times := partsListBytes / len(stored); times > 50 {
 			t.Errorf("the type read the document %d times", times)
+		}
+	})
+}
+
+func TestGoReordersElementsThatHaveADeclaredZeroTime(t *testing.T) {
+	bugtest.ExpectFailure(t, "Wicket8", `make it with Patch`, func(t *testing.T) {
+		type wagon struct {
+			Jobs []struct {
+				ID  string
+				Due time.Time `json:",omitzero"`
+			}
+		}
+		const stored = `{"Jobs":[{"ID":"b","Due":"0001-01-01T00:00:00Z"},{"ID":"a"}]}`
+		if _, err := goPatch(t, stored, func(w *wagon) { slices.Reverse(w.Jobs) }); err != nil {
+			t.Error(err)
 		}
 	})
 }

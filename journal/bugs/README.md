@@ -406,12 +406,20 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Keep2: An empty site fills across a cut, if nobody in reach knows of its last visit](bug-keep2-a-visit-that-nobody-in-reach-knows-of.md) | 2027-01-09 | Open |
 | [Keep3: One value whose dictionary was lost stopped an edge's whole view](bug-keep3-lost-dictionary-stops-an-edge.md) | 2027-01-09 | Fixed |
 | [Kiosk1: Go's UpdateDoc took a cleared struct that it could not find for a removal](bug-kiosk1-a-cleared-struct-was-taken-for-a-removal.md) | 2027-01-10 | Fixed |
+| [Kiosk10: A tablet from a backup makes a keyed save twice](bug-kiosk10-a-restored-tablet-makes-a-repeat-twice.md) | 2027-01-10 | Open |
 | [Kiosk11: Go's UpdateDoc refused every update of a document that lacked a struct with a Counter](bug-kiosk11-a-counter-kept-a-zero-struct-in.md) | 2027-01-10 | Fixed |
+| [Kiosk12: A tablet's reading was thinned for better ones that a restore had set aside](bug-kiosk12-a-reading-was-thinned-for-emptied-ones.md) | 2027-01-10 | Fixed |
 | [Kiosk12b: An edge lost a `$max` that it sent again, for better ones that it did not](bug-kiosk12b-an-edge-thinned-for-orphans.md) | 2027-01-10 | Fixed |
+| [Kiosk13: A tablet's two streams waited for each other after their home lost its disk](bug-kiosk13-two-streams-waited-for-each-other.md) | 2027-01-10 | Fixed |
 | [Kiosk14: An edge's two streams waited for each other after their home lost its disk](bug-kiosk14-two-streams-waited-for-each-other.md) | 2027-01-10 | Fixed |
 | [Kiosk2: Go's UpdateDoc gave an element's undeclared fields to another](bug-kiosk2-undeclared-fields-went-to-another-element.md) | 2027-01-10 | Fixed |
 | [Kiosk2b: Go's UpdateDoc takes edits that look like one removal or insertion for that](bug-kiosk2b-edits-that-look-like-a-removal.md) | 2027-01-10 | Open |
+| [Kiosk3: A tablet's limit on spares dropped a delete, and kept the put before it](bug-kiosk3-a-put-outlasted-its-delete-among-spares.md) | 2027-01-10 | Fixed |
+| [Kiosk3b: A tablet's put can outlast its delete, if its stream is called stable later](bug-kiosk3b-a-put-becomes-stable-after-its-delete.md) | 2027-01-10 | Open |
+| [Kiosk4: An evicted tablet took a repeat while the first save was still on its way](bug-kiosk4-a-repeat-overtook-an-evicted-push.md) | 2027-01-10 | Fixed |
+| [Kiosk4b: A push that arrives after an evicted tablet has given up on it is made beside its repeat](bug-kiosk4b-a-push-that-outlives-its-page.md) | 2027-01-10 | Open |
 | [Kiosk5: A tablet's one remake made every later save in doubt too](bug-kiosk5-one-remake-made-every-later-save.md) | 2027-01-10 | Fixed |
+| [Kiosk6: A tablet cannot take back a prefix that does not fit](bug-kiosk6-a-prefix-that-does-not-fit.md) | 2027-01-10 | Open |
 | [Kiosk7: An edge listed as lost an increment that the members had](bug-kiosk7-an-increment-was-listed-as-lost.md) | 2027-01-10 | Fixed |
 | [Kiosk9: Go's UpdateDoc dropped an edit that was made through a type's own index](bug-kiosk9-an-edit-through-an-index-was-dropped.md) | 2027-01-10 | Fixed |
 | [Known1: One push erased another edge's later writes](bug-known1-forged-bans.md) | 2027-01-09 | Fixed |
@@ -945,6 +953,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Wicket5: An edge's remake sent its whole backlog again for each write](bug-wicket5-a-remake-sent-the-backlog-for-each-write.md) | 2027-01-10 | Fixed |
 | [Wicket6: A parent that had been removed by force stopped a sound edge](bug-wicket6-a-removed-parent-stopped-an-edge.md) | 2027-01-10 | Fixed |
 | [Wicket7: An edge loses a `$max` that it sends again, if a member had beaten the better ones](bug-wicket7-thinned-for-values-that-the-view-lacks.md) | 2027-01-10 | Open |
+| [Wicket8: Some declared zeros still stop Go's UpdateDoc from sorting elements](bug-wicket8-some-declared-zeros-stop-a-sort.md) | 2027-01-10 | Open |
 | [Works1: A backup that had excused the sound member could outrank it](bug-works1-an-excused-backup-outranks-its-cluster.md) | 2027-01-10 | Fixed |
 | [Works2: A member that had once accepted stale data ranked as an old disk for good](bug-works2-an-accepted-disk-ranks-low-for-good.md) | 2027-01-10 | Fixed |
 | [Works3: An import of a backup of 1.0 waits for increments that 1.0 later folded](bug-works3-an-import-waits-for-folded-increments.md) | 2027-01-10 | Open |
