@@ -134,4 +134,9 @@ func TestUpdateDocLeavesOutAZeroStructThoughItHasACounter(t *testing.T) {
 	wantSent(t, contested, func(w *wagon) { w.Spares.Bin = "a" }, `{"Spares":{"Bin":"a"}}`, nil)
 	wantSent(t, contested, func(w *wagon) { w.Spares.Count = client.Counter{} }, ``, client.ErrUnseenConflict)
 	wantSent(t, contested, func(w *wagon) { w.Spares = spares{} }, ``, client.ErrUnseenConflict)
+	wantSent(t, contested, func(w *wagon) { w.Spares.Count.Add(2) }, ``, client.ErrUnseenField)
+	recount := func(w *wagon) { w.Spares = spares{}; w.Spares.Count.Add(2) }
+	wantSent(t, contested, recount, ``, client.ErrUnseenConflict)
+	wantSent(t, `{"Spares":{"Count":0}}`, recount, ``, client.ErrUnseenField)
+	wantSent(t, `{"Spares":{"Count":0,"Bin":""}}`, recount, `{"Spares":{"Count":2}}`, nil)
 }

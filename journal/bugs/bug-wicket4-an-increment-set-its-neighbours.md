@@ -10,4 +10,4 @@
 
 **Test.** `TestUpdateDocLeavesOutAZeroStructThoughItHasACounter`.
 
-**Cost.** That of Kiosk11.
+**Cost.** Adding to the `Counter`, or setting it, is refused again while a plain field beside it has no stored value. The undone fix had sent that field's zero, which was this bug.
