@@ -42,6 +42,10 @@ type Sight struct {
 	line set
 	// shown has the values that the client may have been shown, and those that it wrote.
 	shown set
+	// due has the values that it was surely shown, and all that their writes had to replace.
+	due set
+	// limited says that the read left some version out.
+	limited bool
 	// stable has the leaves that were stable where the context was given.
 	stable set
 }
@@ -70,10 +74,11 @@ type Write struct {
 
 // NewWrite returns a write that was sent with a context, which has that sight.
 func NewWrite(dot causal.Dot, leaves []Leaf, c causal.Context, sight Sight) *Write {
-	if c.Partial {
-		sight.must = sight.must.and(sight.line)
+	limited := sight.limited && c.Partial
+	if limited {
+		sight.must = sight.must.and(sight.line.or(sight.due))
 	}
-	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0, limited: c.Partial}
+	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0, limited: limited}
 }
 
 // MayLackStable reports whether err refuses a context at a replica that lacks what the context needs.
@@ -167,6 +172,8 @@ func (h *History) read(least, most, stable set, leftOut func(causal.Dot) bool) S
 	replaced := h.replacedBy(most)
 	s := Sight{must: least.or(h.owedAt(least)).without(hidden), may: most.without(hidden).or(replaced), stable: stable}
 	s.shown = most.and(h.parts).without(h.owedAt(least)).without(hidden)
+	sure := least.and(h.parts).without(replaced).without(hidden)
+	s.due, s.limited = sure.or(h.owedAt(sure)), !hidden.empty()
 	for i := range least.without(replaced).without(hidden).all() {
 		if l := h.leaves[i]; l.Kind == Value {
 			s.line = s.line.or(span(i, i+1)).or(h.by[i].line.keep(func(j int) bool { return l.covers(h.leaves[j]) }))
