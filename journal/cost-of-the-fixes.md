@@ -52,7 +52,7 @@ These are d67cf8ec against 7b8e04f3, by the same commands. The worst run applied
 
 ## Release 3.0
 
-These are 4d49c3ad against 2.0, by the same commands. Later commits were not timed. No run lost an edit.
+These are 4d49c3ad against 2.0, by the same commands. No run lost an edit.
 
 | | 2.0 | 3.0 |
 | --- | --- | --- |
@@ -63,3 +63,14 @@ These are 4d49c3ad against 2.0, by the same commands. Later commits were not tim
 | with edges: p99 until an edit shows everywhere, ms | 42.8, 42.7, 44.8 | 43.2, 44.1, 43.7 |
 
 At the median the processor's time is 6% higher. The first three tails are worse in every pair: by 4%, 7% and 7% at the median. Nothing was tuned to win that back.
+
+These are d0c39f4c against 2.0, five runs each in turn, and the changelog gives their medians. The first run of 2.0 waited 87 s for its host's processors.
+
+| | 2.0 | 3.0 |
+| --- | --- | --- |
+| a member's mean CPU, % of a core | 162, 166, 167, 167, 165 | 174, 173, 177, 177, 176 |
+| p99 until an edit shows everywhere, ms | 239, 115, 105, 116, 109 | 121, 110, 125, 128, 112 |
+| p99 of a save, ms | 148, 32, 33, 35, 23 | 45, 31, 42, 42, 40 |
+| p99 of a read, ms | 102, 16, 16, 17, 11 | 21, 15, 18, 19, 18 |
+
+The last fixes, from d2ef7c1c on, do not seem to be the cause. Against that commit the CPU was 173, 172, 170 for 176, 170, 167, and a save's p99 was 32, 40, 38 ms for 56, 37, 125.

@@ -37,3 +37,11 @@ Another model, which wrote none of them, tried to refute these. It built none of
 | Seed2b, which is now part of [Seed2](bugs/bug-seed2-refill-before-a-forced-removal.md) | Sound in that the disk must not link as it is. Its entry names a cure that has not been built. |
 
 So each of the nine still has a fix to try, for all of it or a part.
+
+Another model later read three more. None is shown incurable.
+
+| bug | verdict |
+| --- | --- |
+| [Kiosk2b](bugs/bug-kiosk2b-edits-that-look-like-a-removal.md) | Sound for slices of values. Pointers and maps have addresses that tell the histories apart, and a refusal would cure the rest. |
+| [User7b](bugs/bug-user7b-evicted-before-the-hand-over.md) | Sound in that no exact answer exists. But a refusal would meet only a save whose key another edge had used. |
+| [Merge7b](bugs/bug-merge7b-two-dots-during-an-upgrade.md) | Sound in that no naming agrees in every history. But to keep the dot while any member runs 2.0 would disagree only for writes that are made twice. |

@@ -14,6 +14,6 @@
 
 **Tests.** This bug's scene. The slow model's oracle had allowed a partial context all that its replica had seen replaced. It now allows only what the shown siblings replaced, at a replica that has them.
 
-**A second reader** found that the oracle believed a context that called itself partial, even after a full read. It now goes by what it saw left out.
+**A second reader** found that the oracle believed a context that called itself partial, even after a full read. It now also needs to have seen a sibling left out. A limited read whose context lacked the mark would still pass the slow model, and only the scene would show it.
 
 **Still open.** [Oath2b](bug-oath2b-a-member-that-lacks-the-shown-sibling.md).
