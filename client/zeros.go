@@ -27,10 +27,12 @@ func (d differ) checkZeros(f field) error {
 		return d.checkZeroElements(f, is)
 	}
 	switch {
-	case d.leftOut, f.stored != nil && string(f.stored) != "null", !bytes.Equal(f.before, f.after), meansNone(f.after):
+	case f.stored != nil && string(f.stored) != "null", !bytes.Equal(f.before, f.after), meansNone(f.after):
 		return nil
 	case d.inConflict(f.path):
 		return fmt.Errorf("%s: %w", f.path, ErrUnseenConflict)
+	case d.leftOut:
+		return nil
 	}
 	return fmt.Errorf("%s has no stored value, and its type cannot say whether it was set to %s: make it a pointer, or tag it omitempty or omitzero if %[2]s means none: %w",
 		f.path, f.after, ErrUnseenField)

@@ -135,6 +135,7 @@ func TestUpdateDocLeavesOutAZeroStructThoughItHasACounter(t *testing.T) {
 	wantSent(t, contested, func(w *wagon) { w.Spares.Count = client.Counter{} }, ``, client.ErrUnseenConflict)
 	wantSent(t, contested, func(w *wagon) { w.Spares = spares{} }, ``, client.ErrUnseenConflict)
 	wantSent(t, contested, func(w *wagon) { w.Spares.Count.Add(2) }, ``, client.ErrUnseenField)
+	wantSent(t, `{"Spares":{"Count":0}},"conflicts":[{"path":"/Spares/Bin"}]`, func(w *wagon) { w.Status, w.Spares.Bin = "fit", "" }, ``, client.ErrUnseenConflict)
 	recount := func(w *wagon) { w.Spares = spares{}; w.Spares.Count.Add(2) }
 	wantSent(t, contested, recount, ``, client.ErrUnseenConflict)
 	wantSent(t, `{"Spares":{"Count":0}}`, recount, ``, client.ErrUnseenField)

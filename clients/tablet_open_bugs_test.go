@@ -174,3 +174,17 @@ func TestATabletFromABackupMakesARepeatOnce(t *testing.T) {
 		y.wantOneDraw(tab)
 	})
 }
+
+func TestATabletThinsItsReadingsThoughAnUnrelatedSaveIsSetAside(t *testing.T) {
+	needTablet(t)
+	bugtest.ExpectFailure(t, "Latch3", `got a long context`, func(t *testing.T) {
+		restoreOnlyMember(t,
+			`tablet.put(P + "a/1", "1");
+			await tablet.batch([{ op: "put", key: P + "a/8", value: "x" }, { op: "put", key: P + "b/1", value: "x" }]);
+			for (let km = 1; km <= 100; km++) await tablet.patch(P + "a/7", { km: max(km) })`,
+			`await tablet.configure({ prefixes: [P + "a/", P + "news"] });
+			const flush = tablet.flush.bind(tablet);
+			tablet.flush = () => refused("set_aside", flush())`,
+			`tablet.getDoc(P + "a/7").then(({ context }) => context.length < 400 ? "a short context" : "a long context of " + context.length)`, `"a short context"`)
+	})
+}
