@@ -1,6 +1,6 @@
 # Time release 2.0 on 600 real members
 
-2027-01-08. In force.
+2027-01-08. In force, but [a later run](where-the-time-goes-in-3-0.md) showed that full cores make the tail, and not the hosts.
 
 **The question.** Do 600 members, each with a core of its own, meet the table: p99 300 ms, 1 s in the worst ten seconds, and 500 ms at 50,000 edits a second? One machine has 32 cores, and the fleet model has no disks.
 
