@@ -26,6 +26,7 @@ const (
 	ErrNotACounter         Code = "not_a_counter"
 	ErrNotComparable       Code = "not_comparable"
 	ErrSessionLost         Code = "session_lost"
+	ErrUpgradeRequired     Code = "upgrade_required" // the cluster has not been raised to the level that the call needs
 	ErrPositionGone        Code = "position_gone"
 	ErrPreconditionFailed  Code = "precondition_failed"
 	ErrTooLarge            Code = "too_large"

@@ -48,7 +48,7 @@ func (c *versionCmd) Run(t *terminal.Terminal) error {
 	if c.JSON {
 		return t.JSON(map[string]any{
 			"version": version(), "go": runtime.Version(), "platform": platform,
-			"oldest_format": format.Current, "newest_format": format.Current,
+			"oldest_format": format.Previous, "newest_format": format.Current,
 		})
 	}
 	t.Printf("depot %s (%s, %s)\n", version(), runtime.Version(), platform)

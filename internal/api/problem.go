@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -45,6 +46,7 @@ const (
 	notACounter         code = "not_a_counter"
 	notComparable       code = "not_comparable"
 	sessionLost         code = "session_lost"
+	upgradeRequired     code = "upgrade_required"
 	positionGone        code = "position_gone"
 	preconditionFailed  code = "precondition_failed"
 	tooLarge            code = "too_large"
@@ -87,6 +89,7 @@ var problems = []struct {
 	{notACounter, 409, []error{document.ErrNotACounter}},
 	{notComparable, 409, []error{document.ErrNotComparable}},
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
+	{upgradeRequired, 409, []error{format.ErrUpgradeRequired}},
 	{positionGone, 410, []error{replica.ErrPositionGone, index.ErrCursorGone}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge, schema.ErrTooCostly}},

@@ -54,10 +54,11 @@ func (f *Folder) Backup(ctx context.Context, r *replica.Replica, w io.Writer) (e
 	}
 	defer snapshot.Close()
 	archive := tar.NewWriter(w)
+	// The disk number is read after the snapshot was taken, so that it covers all that the snapshot holds.
 	begin := sync.OnceValue(func() error { // late, so that damage which is known already is a plain refusal
 		return errors.Join(
 			archive.WriteHeader(&tar.Header{Name: backupOf + f.opts.Identity.Cluster(), Mode: 0o600}),
-			archive.WriteHeader(&tar.Header{Name: backupIn + strconv.Itoa(format.Current), Mode: 0o600}))
+			archive.WriteHeader(&tar.Header{Name: backupIn + strconv.Itoa(r.Format().Disk()), Mode: 0o600}))
 	})
 	err = snapshot.Export(func(file string, size int64) (io.Writer, error) {
 		return archive, errors.Join(begin(), archive.WriteHeader(&tar.Header{Name: path.Join(replica.StoreDir, file), Size: size, Mode: 0o600, ModTime: time.Now()}))
@@ -94,7 +95,7 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 		return err
 	} else if slices.Contains(names, replica.StoreDir) && !restoreWasCutShort(files, dataDir) || slices.Contains(names, replica.LogDir) || migrate.Unfinished(names) {
 		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
-	} else if found != format.Current && slices.Contains(names, migrate.OldDir) {
+	} else if found < format.Previous && slices.Contains(names, migrate.OldDir) {
 		return fmt.Errorf("%s is left from an earlier migration; move it away first", files.PathJoin(dataDir, migrate.OldDir))
 	}
 	if old { // and without a replica, as a founder's that was never served
@@ -103,6 +104,9 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 		}
 	}
 	if err := nameOwner(files, dataDir, id); err != nil {
+		return err
+	}
+	if err := format.Mark(files, dataDir, max(found, format.Previous)); err != nil {
 		return err
 	}
 	// Until the end, a start would find only an empty disk.
@@ -118,7 +122,7 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	if err = unpackAny(files, dataDir, archive, found, progress); err == nil {
 		err = readThrough(files, storeDir)
 	}
-	if err == nil && found == format.Current {
+	if err == nil && found >= format.Previous {
 		err = keepRestored(files, dataDir)
 	}
 	if err != nil {
@@ -169,7 +173,7 @@ func readFormat(archive *tar.Reader) (int, error) {
 // The old store is unpacked where a start would clear it away after a crash, and is then kept as a migration keeps it.
 func unpackAny(files vfs.FS, dataDir string, archive *tar.Reader, found int, progress migrate.Progress) error {
 	storeDir, oldDir := files.PathJoin(dataDir, replica.StoreDir), files.PathJoin(dataDir, replica.IncomingDir)
-	if found == format.Current {
+	if found >= format.Previous {
 		return unpack(files, storeDir, archive)
 	}
 	err := unpack(files, files.PathJoin(oldDir, replica.StoreDir), archive)

@@ -13,6 +13,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
@@ -34,12 +35,13 @@ type Options struct {
 }
 
 // A Folder is a locked data folder, and what is known of how far it can be trusted.
-// State, QuarantinedStores, Backup and Salvage are safe for concurrent use. The other methods need one caller at a time.
+// Format, State, QuarantinedStores, Backup and Salvage are safe for concurrent use. The other methods need one caller at a time.
 type Folder struct {
 	opts      Options
 	lock      io.Closer
 	rounds    int // calls of Tend
 	nodeState *nodestate.File
+	format    *format.InUse
 	readOnly  bool // as was found at the start, or on opening the replica again
 	// full says that it is readOnly only for want of room, and acceptLater that stale data is to be accepted once there is some.
 	full, acceptLater bool
@@ -86,6 +88,9 @@ func (f *Folder) Close() error {
 // Unlock is for a start that has failed. It writes nothing.
 func (f *Folder) Unlock() error { return f.lock.Close() }
 
+// Format returns the level and the disk number of the folder.
+func (f *Folder) Format() *format.InUse { return f.format }
+
 // State returns what the member remembers apart from its data.
 func (f *Folder) State() *nodestate.File { return f.nodeState }
 
@@ -98,9 +103,12 @@ func (f *Folder) unwritable(err error) bool { return disk.Unwritable(f.opts.FS, 
 // refusesWrites reports whether err came of a disk that is full, or unwritable.
 func (f *Folder) refusesWrites(err error) bool { return disk.NoSpace(err) || f.unwritable(err) }
 
-// inspect loads the node's state, and notices an empty or copied disk.
+// inspect loads the folder's format and the node's state, and notices an empty or copied disk.
 func (f *Folder) inspect() (err error) {
 	files := f.opts.FS
+	if f.format, err = format.Load(files, f.opts.Dir); err != nil {
+		return err
+	}
 	f.nodeState, err = nodestate.Load(files, f.opts.Dir)
 	switch lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged); {
 	case lost && disk.Exists(files, f.path(replica.StoreDir)):

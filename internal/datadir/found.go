@@ -11,16 +11,21 @@ import (
 
 // Found makes the data folder of a founder whose fellow founders are on other machines. Once it has been copied, neither
 // it nor a copy can tell whether another has been served, so each waits for the other founders before it first answers.
-func Found(files vfs.FS, dataDir string) error { return found(files, dataDir, true) }
+func Found(files vfs.FS, dataDir string) error { return found(files, dataDir, format.Current, true) }
 
 // FoundLocal is Found for a cluster that is all on this machine. The folder itself then answers at once, and only a copy waits.
-func FoundLocal(files vfs.FS, dataDir string) error { return found(files, dataDir, false) }
+func FoundLocal(files vfs.FS, dataDir string) error { return FoundAt(files, dataDir, format.Current) }
 
-func found(files vfs.FS, dataDir string, spread bool) error {
+// FoundAt is FoundLocal at some level, for tests of an upgrade.
+func FoundAt(files vfs.FS, dataDir string, level int) error {
+	return found(files, dataDir, level, false)
+}
+
+func found(files vfs.FS, dataDir string, level int, spread bool) error {
 	if err := disk.MakeDir(files, dataDir); err != nil {
 		return err
 	}
-	if err := format.Mark(files, dataDir); err != nil {
+	if err := format.Mark(files, dataDir, level); err != nil {
 		return err
 	}
 	makeMarker := newMarker

@@ -47,7 +47,7 @@ func nameOwner(files vfs.FS, dir string, id *identity.Identity) error {
 	if named, err := findOwner(files, dir, id); named || err != nil {
 		return err
 	}
-	if err := format.Mark(files, dir); err != nil {
+	if err := format.Mark(files, dir, format.Previous); err != nil {
 		return err
 	}
 	return disk.WriteFile(files, files.PathJoin(dir, ownerName(id)), nil)

@@ -84,7 +84,7 @@ func (f *Folder) openUndamaged(opts replica.Options) (*replica.Replica, error) {
 // complete fills in the options of a replica that depend on its folder.
 func (f *Folder) complete(opts replica.Options) replica.Options {
 	state := f.nodeState.Get()
-	opts.FS, opts.Dir = f.opts.FS, f.opts.Dir
+	opts.FS, opts.Dir, opts.Format = f.opts.FS, f.opts.Dir, f.format
 	opts.Used, opts.Began = state.Used, state.Began
 	opts.ReadOnly, opts.AwaitsRoom, opts.Without = f.readOnly, f.full, f.without()
 	opts.Explained = func(o causal.Origin, began uint64) bool { return f.nodeState.Get().Explains(o, began) }

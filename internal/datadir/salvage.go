@@ -72,7 +72,7 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 	case !slices.Contains(names, replica.StoreDir) && !slices.Contains(names, replica.LogDir):
 		return nil, nil, refuseSalvage("%s is no data folder: it has neither a store nor a log", name)
 	}
-	if found, _ := migrate.FormatOf(files, opts.Dir); found != 0 && found < format.Current { // lockFolder meets any error
+	if found, _ := migrate.FormatOf(files, opts.Dir); found != 0 && found < format.Previous { // lockFolder meets any error
 		return f.oldFolder(ctx, name, old, members, observer)
 	}
 	source := salvage.Source{

@@ -23,6 +23,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -42,6 +43,8 @@ type Options struct {
 	FS     vfs.FS
 	Dir    string
 	Member causal.MemberID
+	// Format says what edits may be made, and in what form they are stored. Nil means format.Current.
+	Format *format.InUse
 	// Used says that the folder has held a replica, so that a missing log or
 	// store is damage.
 	Used bool
@@ -246,3 +249,6 @@ func (eng *Engine) Records() uint64 {
 func (eng *Engine) Path(names ...string) string {
 	return eng.volume.PathJoin(append([]string{eng.opts.Dir}, names...)...)
 }
+
+// Format returns the level and the disk number, which may rise while the engine runs.
+func (eng *Engine) Format() *format.InUse { return eng.opts.Format }

@@ -155,6 +155,7 @@ func (eng *Engine) openStore() (err error) {
 	eng.store, err = store.Open(store.Options{
 		FS:               eng.volume,
 		Dir:              eng.dir(StoreDir),
+		Format:           eng.opts.Format,
 		GoneMax:          eng.opts.GoneMax,
 		Memory:           eng.opts.Memory * storeMemoryPercent / 100,
 		Phase:            eng.opts.Member.Phase(),
@@ -210,6 +211,7 @@ func (eng *Engine) openLog(stored uint64) (err error) {
 		FS:          eng.volume,
 		Dir:         eng.dir(LogDir),
 		Member:      eng.opts.Member,
+		Format:      eng.opts.Format,
 		Limit:       eng.opts.LogLimit,
 		Memory:      min(eng.opts.Memory*logMemoryPercent/100, eng.opts.LogLimit),
 		First:       stored + 1,

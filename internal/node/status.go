@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/node/health"
 	"depotledger.example/depot/internal/node/scrub"
@@ -120,7 +119,7 @@ func (n *Node) Status() Status {
 	flushed, unflushed := r.StoreBytes()
 	usage, _ := n.opts.FS.GetDiskUsage(n.opts.Dir)
 	return Status{
-		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: FormatStatus{format.Current}, UptimeSeconds: time.Since(n.started).Seconds(),
+		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: FormatStatus{n.Format().Level()}, UptimeSeconds: time.Since(n.started).Seconds(),
 		Members: len(n.roster().Members()), Neighbours: view.Links,
 
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),

@@ -6,7 +6,7 @@ const apiCodes = `
   conflict too_many_siblings not_a_counter not_comparable session_lost position_gone precondition_failed
   too_large unsupported_encoding not_held member_only idempotency_mismatch invalid context_required
   outcome_unknown internal compare_required behind home_unreachable syncing index_building overloaded damaged
-  disk_full disk_failed undecodable`
+  disk_full disk_failed undecodable upgrade_required`
   .trim()
   .split(/\s+/);
 

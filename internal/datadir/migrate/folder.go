@@ -46,19 +46,19 @@ func (o Options) path(names ...string) string {
 // Needed reports whether Folder has work to do in a data folder. It fails as FormatOf does.
 func Needed(files vfs.FS, dir string) (bool, error) {
 	found, err := FormatOf(files, dir)
-	return found != 0 && found < format.Current || disk.Exists(files, files.PathJoin(dir, OldDir+unfinished)), err
+	return found != 0 && found < format.Previous || disk.Exists(files, files.PathJoin(dir, OldDir+unfinished)), err
 }
 
 // Unfinished reports whether a data folder with these names is part way through a migration, and so may have its replica under others.
 func Unfinished(names []string) bool { return slices.Contains(names, OldDir+unfinished) }
 
-// Folder brings a data folder to this release's format. The caller must hold its lock. It returns how many records it converted.
+// Folder brings a data folder to format.Previous, which opens in place. The caller must hold its lock. It returns how many records it converted.
 func Folder(ctx context.Context, o Options) (records int64, err error) {
 	found, err := FormatOf(o.FS, o.Dir)
 	if err != nil {
 		return 0, err
 	}
-	if found != format.Current {
+	if found < format.Previous {
 		if hasReplica(o.FS, o.Dir) {
 			if records, err = o.prepare(ctx); err != nil {
 				return 0, errors.Join(err, o.discard())
@@ -66,7 +66,7 @@ func Folder(ctx context.Context, o Options) (records int64, err error) {
 		} else if err := o.CheckOwner(0); err != nil {
 			return 0, err
 		}
-		if err := format.Mark(o.FS, o.Dir); err != nil {
+		if err := format.Mark(o.FS, o.Dir, format.Previous); err != nil {
 			return 0, err
 		}
 	}
@@ -118,7 +118,7 @@ func (o Options) prepare(ctx context.Context) (records int64, err error) {
 // createLog makes an empty log that goes on from the old one's last position, so that sessions keep their order.
 func createLog(files vfs.FS, dir string, member causal.MemberID, position uint64) error {
 	log, err := wal.Open(wal.Options{
-		FS: files, Dir: dir, Member: member, Limit: wal.LimitMin, First: position + 1,
+		FS: files, Dir: dir, Member: member, Limit: wal.LimitMin, First: position + 1, Format: format.At(format.Previous),
 		Stored:    func(bool) (uint64, error) { return position, nil },
 		OnFailure: func(error) {}, // nothing is appended
 	})

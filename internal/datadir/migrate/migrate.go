@@ -113,7 +113,7 @@ const (
 // Check reads all of a data folder, and says whether it would be migrated. It changes nothing and takes no lock,
 // so the old program may be serving the folder. With a Refusal for want of room it also returns the plan.
 func Check(ctx context.Context, files vfs.FS, dir string, progress Progress) (plan Plan, err error) {
-	if plan.Format, err = FormatOf(files, dir); err != nil || plan.Format == format.Current || !hasReplica(files, dir) {
+	if plan.Format, err = FormatOf(files, dir); err != nil || plan.Format >= format.Previous || !hasReplica(files, dir) {
 		return plan, err
 	}
 	if err := tryWrite(files, dir); disk.Unwritable(files, dir, err) && !errors.Is(err, fs.ErrPermission) { // another user may be asking

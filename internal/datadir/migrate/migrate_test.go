@@ -131,7 +131,7 @@ func TestAPowerCutAtAnyPointLeavesTheOldFolderOrTheNew(t *testing.T) {
 			marked := 0
 			for _, cut := range cuts {
 				m.disk = cut.Disk
-				if found, _ := migrate.FormatOf(m.disk, dataDir); found == format.Current {
+				if found, _ := migrate.FormatOf(m.disk, dataDir); found == format.Previous {
 					marked++
 				} else if !maps.Equal(oldData(t, m.disk, dataDir), before) {
 					t.Fatalf("after a cut before %v, the old program could open the folder, and its data has changed", cut.Before)

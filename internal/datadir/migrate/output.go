@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
@@ -45,7 +46,7 @@ type tableRun struct {
 // build writes the source as a store in a folder that does not exist yet, and returns how many records that has.
 func (s *source) build(ctx context.Context, dir string, report func(records int64)) (records int64, err error) {
 	out := &output{ctx: ctx, files: s.files, dir: dir}
-	if out.store, err = store.Open(store.Options{FS: s.files, Dir: dir, Memory: storeMemory}); err != nil {
+	if out.store, err = store.Open(store.Options{FS: s.files, Dir: dir, Memory: storeMemory, Format: format.At(format.Previous)}); err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, out.settled.close(), out.unsettled.close(), out.store.Close()) }()

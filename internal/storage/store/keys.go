@@ -29,11 +29,11 @@ const (
 	tableIncarnations = 's' // origin -> the position at which that incarnation ended
 )
 
-// format is the version of the layout above, and of the log that goes with the store.
-const format = 15
+// layout is the version of the tables above, and of the log that goes with the store.
+const layout = 15
 
 func wrongFormat(found uint64) error {
-	return fmt.Errorf("it has format %d, and this version reads only %d", found, format)
+	return fmt.Errorf("it has format %d, and this version reads only %d", found, layout)
 }
 
 func appendRecordKey(b []byte, key string) []byte { return append(append(b, tableRecords), key...) }

@@ -36,7 +36,7 @@ func (p *Progress) raise(position uint64, watermark []causal.Dot) {
 
 // append appends the checkpoint metadata that the tree keeps with a flush.
 func (p *Progress) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, format), p.Position), p.RosterDigest)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, layout), p.Position), p.RosterDigest)
 	b = p.Hashes.Append(p.Watermark.Append(p.Clock.Append(b)), p.Clock)
 	b = causal.AppendRetirements(p.Lives.Append(b, p.Clock), p.Retiring)
 	b = p.Mark.AppendOptional(b)
@@ -49,7 +49,7 @@ func parseProgress(metadata []byte) (Progress, error) {
 	}
 	r := codec.NewReader(metadata)
 	found := r.Uint()
-	if found != format {
+	if found != layout {
 		return Progress{}, wrongFormat(found)
 	}
 	p := Progress{Position: r.Uint(), RosterDigest: r.Uint(), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}

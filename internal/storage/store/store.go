@@ -16,6 +16,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -27,6 +28,8 @@ type Options struct {
 	FS     vfs.FS
 	Dir    string
 	Memory int64 // bytes for the memtables, indexes and filters
+	// Format has the disk number, which says in what form tables may be written. Nil means format.Current.
+	Format *format.InUse
 	// Phase, from 0 to 1, shifts the flushes by that part of a memtable. Every member
 	// takes the same edits, so all would otherwise flush at the same moments.
 	Phase float64

@@ -222,7 +222,7 @@ func TestAMissingStoreIsDamageAndAnotherFormatIsNot(t *testing.T) {
 	}
 	s, err := Open(Options{FS: files, Dir: storeDir})
 	must(t, err)
-	must(t, errors.Join(s.tree.Await(t.Context(), s.tree.Freeze([]byte{format + 1})), s.Close()))
+	must(t, errors.Join(s.tree.Await(t.Context(), s.tree.Freeze([]byte{layout + 1})), s.Close()))
 	unlisted := files.PathJoin(storeDir, "000999.sst")
 	must(t, disk.WriteFile(files, unlisted, nil))
 	if _, err := Open(Options{FS: files, Dir: storeDir}); err == nil || errors.Is(err, disk.ErrDamaged) {

@@ -22,6 +22,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -84,6 +85,8 @@ type Options struct {
 	Member causal.MemberID
 	Limit  int64 // bytes on disk
 	Memory int64 // bytes of recent entries
+	// Format has the disk number, which says in what form blocks may be written. Nil means format.Current.
+	Format *format.InUse
 	// First is the first position that the store lacks, and so the first of a new log.
 	First uint64
 	// ReadOnly makes a log that can only be read, and writes nothing to open.
