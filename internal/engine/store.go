@@ -26,7 +26,7 @@ type Store interface {
 	Size() int64
 
 	Queue(after, upTo causal.Clock, limit int) ([]store.Queued, error)
-	QueueLength() (int, error)
+	CountQueue(from string, limit int) (n int, next string, _ error)
 	Retirements() *causal.Retirements
 	Retiring() causal.Clock
 	Roster() ([]byte, error)

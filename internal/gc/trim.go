@@ -29,7 +29,7 @@ type Collector struct {
 	eng                         *engine.Engine
 	db                          *kv.DB
 	removed                     atomic.Uint64 // queue entries dealt with in this incarnation
-	tombstones, deletedCounters lazyCount
+	tombstones, deletedCounters census
 	rest                        restState // Reclaim's
 
 	// These are Run's. The queue holds nothing that done covers, unless it has been refilled since.

@@ -10,7 +10,7 @@
 
 **Test.** `TestADeletedDocumentThatIsKeptForItsSumsIsCounted`, for the count.
 
-**Cost.** A pass over the documents when the status is asked for, which in a large store takes about a thousandth of the time.
+**Cost.** [A slow walk](../a-census-at-a-fixed-rate.md) over the documents, while the status is being asked for.
 
 **Why the sums are not simply dropped.** An expired member may return with a sum whose offset has gone, and the deleted count is back. Or a backup brings a later sum, and replicas differ by when they compacted. [A model](../keep-spent-sums.md) and an argument show that no rule is exact for an origin that crashed. One is for an origin that stopped cleanly, but it needs a new format, and is not built.
 

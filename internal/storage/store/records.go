@@ -251,15 +251,19 @@ func (s *Store) queuedBeyond(clock causal.Clock, visit func(causal.Dot) error) e
 	return it.Close()
 }
 
-// QueueLength counts the queue by reading it. A long outage can queue millions.
-func (s *Store) QueueLength() (n int, err error) {
+// CountQueue counts up to limit entries of the queue, which a long outage can fill with millions.
+// It begins at a place that an earlier call has returned, or at "". The next place is "" at the queue's end.
+func (s *Store) CountQueue(from string, limit int) (n int, next string, err error) {
 	const stepEntries = 256
 	var task budget.Task
 	it := lenientWalk(s.tree)
-	for it.Seek([]byte{tableQueue}, []byte{tableQueue + 1}); it.Valid(); it.Next() {
+	for it.Seek(append([]byte{tableQueue}, from...), []byte{tableQueue + 1}); it.Valid() && n < limit; it.Next() {
 		if n++; n%stepEntries == 0 {
 			task.Yield(context.Background())
 		}
 	}
-	return n, it.Close()
+	if it.Valid() {
+		next = string(it.Key()[1:])
+	}
+	return n, next, it.Close()
 }
