@@ -91,6 +91,7 @@ func (d *DB) countGrowth(entries []sstable.Entry) {
 
 // Scrub reads both copies of the kept keys. The next Lock mends the tree's, and the next Reclaim replaces the log's.
 func (d *DB) Scrub(ctx context.Context) error {
+	d.Tree.UncacheBelow(d.opts.KeptBelow)
 	if err := d.eachLeft(lsm.Range{To: d.opts.KeptBelow}, func(_, _ []byte) error { return ctx.Err() }); err != nil {
 		return err
 	}

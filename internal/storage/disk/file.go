@@ -77,13 +77,14 @@ func Exists(files vfs.FS, path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// ReadFile returns the whole of a file.
+// ReadFile returns the whole of a file, as the disk has it. Small files are read again only to check them.
 func ReadFile(files vfs.FS, path string) ([]byte, error) {
 	f, err := files.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
+	vfs.Uncache(f)
 	return io.ReadAll(f)
 }
 

@@ -115,13 +115,11 @@ func (p *probe) file(path string, size int64) bool {
 		return false
 	}
 	defer f.Close()
-	uncache := func() {}
-	if cached, can := f.(vfs.Uncacher); can { // a page in memory says nothing of the disk
+	if _, can := f.(vfs.Uncacher); can { // a page in memory says nothing of the disk
 		_ = f.SyncData() // only clean pages go; the file's writer is told of any error too
-		uncache = func() { cached.Uncache(0, 0) }
 	}
 	reads := func(offset int64) bool {
-		uncache()
+		vfs.Uncache(f)
 		n, _ := f.ReadAt(make([]byte, 1), offset)
 		return n > 0
 	}

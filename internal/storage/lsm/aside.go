@@ -196,9 +196,8 @@ func (r *AsideReader) Walk(holes []Hole, remnants bool) (*Walk, error) {
 			} else if err != nil {
 				return nil, err
 			}
-			table := newVirtualTable(f, s.span())
-			f.Uncache(f.BytesBefore(s.From), table.bytes+blockBytes) // what was read wrongly may be read rightly
-			tables = append(tables, table)
+			f.Uncache() // what was read wrongly may be read rightly
+			tables = append(tables, newVirtualTable(f, s.span()))
 		}
 		partitions, from = append(partitions, partition{span: span{from, h.To}}.with(tables...)), h.To
 	}

@@ -16,6 +16,8 @@ import (
 type Scrub struct {
 	Table, LastTable uint64
 	Offset           int64
+	// uncached says that Table has been dropped from the system's cache. A restart forgets it, and so drops it again.
+	uncached bool
 }
 
 // Done reports whether the pass is over.
@@ -43,10 +45,13 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 		if id < s.Table || id > s.LastTable {
 			continue
 		} else if id > s.Table {
-			s.Table, s.Offset = id, 0
+			s.Table, s.Offset, s.uncached = id, 0, false
 		}
 		f := v.files[id]
-		f.Uncache(s.Offset, bytesMax) // or a good copy in memory would hide a bad one on the disk
+		if !s.uncached { // whatever is in the cache from now on has just come from the disk
+			f.Uncache()
+			s.uncached = true
+		}
 		f.ReadAhead(s.Offset, bytesMax)
 		for b := range f.Blocks(s.Offset) {
 			if read >= bytesMax {
@@ -73,6 +78,17 @@ func (t *Tree) Scrub(s *Scrub, bytesMax int64) (read int64, err error) {
 	}
 	s.Table, s.Offset = s.LastTable+1, 0
 	return read, nil
+}
+
+// UncacheBelow drops from the system's cache the tables that have keys below a fence, so that a walk checks the disk.
+func (t *Tree) UncacheBelow(fence []byte) {
+	v := t.useCurrent()
+	defer v.release()
+	for _, f := range v.files {
+		if isBelow(f.span().from, fence) {
+			f.Uncache()
+		}
+	}
 }
 
 // readTail checks that a table could be opened again. If not, it is rewritten while it is still open.

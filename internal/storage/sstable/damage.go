@@ -58,12 +58,8 @@ func (t *Table) blame(offset int64, err error) error {
 	return err
 }
 
-// Uncache makes the next reads of some bytes go to the disk, where the system allows that.
-func (t *Table) Uncache(offset, length int64) {
-	if f, can := t.file.(vfs.Uncacher); can {
-		f.Uncache(offset, length)
-	}
-}
+// Uncache makes the next read of each block go to the disk, where the system allows that.
+func (t *Table) Uncache() { vfs.Uncache(t.file) }
 
 // ReadBlock returns a block as it is stored, once it has been checked. It uses buf if that is large enough.
 func (t *Table) ReadBlock(buf []byte, b Block) ([]byte, error) {

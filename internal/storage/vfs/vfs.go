@@ -60,9 +60,20 @@ type File interface {
 	ReleaseUnused() error
 }
 
-// An Uncacher is a File that can drop some of its clean pages from the system's cache.
+// An Uncacher is a File that can drop its clean pages from the system's cache.
+//
+// It takes no range. Linux keeps every page that is only partly inside one, and it caches files in pages (folios) of
+// up to megabytes, so no alignment is enough. A page that is dirty, or that another reader is copying, also stays.
 type Uncacher interface {
-	Uncache(offset, length int64)
+	Uncache()
+}
+
+// Uncache makes the next read of each of a file's bytes go to the disk, where the system allows that.
+// Whoever checks a file calls it first, since a good copy in memory would hide a bad one on the disk.
+func Uncache(f File) {
+	if cached, can := f.(Uncacher); can {
+		cached.Uncache()
+	}
 }
 
 // A Prefetcher is a File whose reader can take over the system's reading ahead.

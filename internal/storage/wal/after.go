@@ -37,14 +37,14 @@ func (l *Log) After(position uint64) iter.Seq2[Entry, error] {
 	}
 }
 
-// OwnAfter is After for the entries that have been written to the own stream.
+// OwnAfter is After for the entries that have been written to the own stream. It reads the disk, and not the cache.
 func (l *Log) OwnAfter(position uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		segments := l.own.withTwinsFrom(position + 1)
 		if len(segments) == 0 {
 			return
 		}
-		for r := (reader{stream: l.own, position: segments[0].first}); ; {
+		for r := (reader{stream: l.own, position: segments[0].first, uncached: true}); ; {
 			entries, err := r.read(max(r.position, l.own.first()))
 			if errors.Is(err, ErrDropped) {
 				continue

@@ -51,8 +51,8 @@ func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resum
 		r.at = place{salt: seg.salt}
 	}
 	file := scan(r.stream.files, r.stream.path(seg), r.at)
-	if f, can := file.file.(vfs.Uncacher); can && r.uncached && r.at.offset == 0 {
-		f.Uncache(0, file.size)
+	if r.uncached && r.at.offset == 0 {
+		vfs.Uncache(file.file)
 	}
 	resumes = seg.next
 	for r.position = position; r.position < seg.next; {

@@ -16,7 +16,7 @@ type cachingFS struct {
 
 type cachedFile struct {
 	vfs.File
-	drop func(length int64)
+	drop func()
 }
 
 func (c cachingFS) Open(name string) (vfs.File, error) {
@@ -24,10 +24,10 @@ func (c cachingFS) Open(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cachedFile{f, func(length int64) { c.dropped.Store(name, length) }}, nil
+	return cachedFile{f, func() { c.dropped.Store(name, true) }}, nil
 }
 
-func (f cachedFile) Uncache(_, length int64) { f.drop(length) }
+func (f cachedFile) Uncache() { f.drop() }
 
 func TestAScrubReadsTheDiskAndNotTheCache(t *testing.T) {
 	files := cachingFS{disktest.New(), new(sync.Map)}
