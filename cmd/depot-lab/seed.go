@@ -13,6 +13,7 @@ type seedCmd struct {
 	Records int    `default:"40000000" help:"How many records."`
 	Seed    uint64 `required:"" help:"What the records follow from. Give every founder the same."`
 	Values  string `default:"generated" help:"As for a benchmark."`
+	Indexes int    `default:"0" enum:"0,1,2,3" help:"How many indexes to declare and build. The values must be documents."`
 }
 
 func (c seedCmd) Run(ctx context.Context) error {
@@ -20,5 +21,5 @@ func (c seedCmd) Run(ctx context.Context) error {
 	if err := catalog.Check(); err != nil {
 		return err
 	}
-	return seed.Write(ctx, filepath.Join(c.Dir, "data"), catalog, seed.Past{})
+	return seed.Write(ctx, filepath.Join(c.Dir, "data"), catalog, seed.Past{Indexed: records.IndexedFields[:c.Indexes]})
 }

@@ -50,3 +50,9 @@ func (c Catalog) IdentifyFields(key Key, fields map[string][]json.RawMessage) (i
 	}
 	return ids, nil
 }
+
+// IndexedFields are those that a run with one, two or three indexes has them on. About half of the patches name one.
+var IndexedFields = []string{"odometer", "status", "depot"}
+
+// IndexName returns the name of the index on one of the IndexedFields.
+func IndexName(field string) string { return "by-" + field }

@@ -38,6 +38,8 @@ type Past struct {
 	Runs, Members int
 	// Absence, unless it is empty, has come since.
 	Absence Absence
+	// Indexed are the fields on which an index was declared and built.
+	Indexed []string
 }
 
 // retirements returns those of the past runs, the same for every founder. They are the edits of one origin.
@@ -80,7 +82,14 @@ func (c *Contents) Version(record int) causal.Dropped {
 }
 
 // Write is the package's Write, and sets c to what it wrote.
-func (c *Contents) Write(ctx context.Context, dataDir string, catalog records.Catalog, past Past) (err error) {
+func (c *Contents) Write(ctx context.Context, dataDir string, catalog records.Catalog, past Past) error {
+	if err := c.writeStore(ctx, dataDir, catalog, past); err != nil || len(past.Indexed) == 0 {
+		return err
+	}
+	return buildIndexes(ctx, dataDir, len(past.Indexed))
+}
+
+func (c *Contents) writeStore(ctx context.Context, dataDir string, catalog records.Catalog, past Past) (err error) {
 	scratch, err := os.MkdirTemp(dataDir, "seed-")
 	if err != nil {
 		return fmt.Errorf("%s is not a founder's data folder: %w", dataDir, err)
@@ -97,14 +106,17 @@ func (c *Contents) Write(ctx context.Context, dataDir string, catalog records.Ca
 
 	origin := causal.NewOrigin(1, catalog.Seed)
 	all := causal.Clock{origin: uint64(catalog.Records)}
-	var tables []string
+	tables, err := declareIndexes(s, scratch, catalog.Seed, past.Indexed, all)
+	if err != nil {
+		return err
+	}
 	dictionary := train(catalog)
 	if dictionary != nil {
 		dot := causal.Dot{Origin: causal.NewOrigin(1, ^catalog.Seed), Counter: 1}
 		all.Raise(dot)
 		c.Needs = dot
 		tables = append(tables, filepath.Join(scratch, "dictionary.sst"))
-		if err := writeRecord(s, tables[0], replica.DictionaryKey(dictionary.ID), dictionary.Record, dot); err != nil {
+		if err := writeRecord(s, tables[len(tables)-1], replica.DictionaryKey(dictionary.ID), dictionary.Record, dot); err != nil {
 			return err
 		}
 	}
