@@ -41,7 +41,7 @@ func (c *Cursor) Next() ([]Entry, error) {
 			return entries, err
 		}
 	}
-	entries, inMemory := c.log.recent(c.position)
+	entries, inMemory := c.log.Recent(c.position)
 	if !inMemory {
 		var err error
 		if entries, err = c.window.read(c.position); err != nil {
@@ -83,9 +83,9 @@ func (l *Log) Seek(wanted []causal.Dot, reach uint64) (c *Cursor, missing []caus
 	}
 	var own *reader
 	for _, d := range wanted {
-		if at, found := l.window.locate(d, floor); found {
+		if at, _, found := l.window.locate(d, floor); found {
 			position = min(position, at)
-		} else if at, found := l.own.locate(d, 0); !found || reach != 0 {
+		} else if at, _, found := l.own.locate(d, 0); !found || reach != 0 {
 			missing = append(missing, d)
 		} else if own == nil || at < own.position {
 			own = &reader{stream: l.own, position: at}

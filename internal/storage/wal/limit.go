@@ -175,6 +175,7 @@ func (l *Log) dropIfOldest(s *stream, seg segment) error {
 	if s.first() != seg.first {
 		return nil
 	}
+	l.noteDropped(s, seg.spans)
 	return s.dropOldest()
 }
 

@@ -133,9 +133,10 @@ type Log struct {
 	firstUnproven causal.Table[uint64] // see LeaveOutUnproven; it never changes
 
 	mu                    sync.Mutex
-	tail                  tail   // ends at head, and has every unwritten entry
-	unwritten             int64  // counts an own entry twice
-	ownHead               uint64 // the own stream's last position, written or not
+	tail                  tail                    // ends at head, and has every unwritten entry
+	origins               causal.Table[originLog] // is empty in a Scratch log, whose counters may be in any order
+	unwritten             int64                   // counts an own entry twice
+	ownHead               uint64                  // the own stream's last position, written or not
 	head, written, synced uint64
 	firstUnsynced         causal.Table[uint64] // among the entries that are written and not synced
 	syncing, syncWanted   uint64               // how far the last sync to begin goes, and the next must
@@ -172,6 +173,7 @@ func Open(opts Options) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log: %w", err), l.closeFiles())
 	}
+	l.surveyOrigins()
 	l.witness = openWitness(opts, found.witness)
 	ctx, stop := context.WithCancel(context.Background())
 	if l.stop = stop; opts.ReadOnly {
@@ -266,6 +268,9 @@ func (l *Log) Append(entries ...Entry) uint64 {
 			e.twin, l.unwritten = l.ownHead, l.unwritten+e.size()
 		}
 		l.tail.add(e)
+		if !e.Hole() && !l.opts.Scratch {
+			l.origins.At(e.First.Origin).add(Run{e.First.Counter - 1, e.Last().Counter}, e.Position)
+		}
 		l.unwritten, l.granted = l.unwritten+e.size(), max(0, l.granted-e.size()*3/2)
 	}
 	head, blockFull := l.head, l.unwritten >= 2*chunkBytes
@@ -279,8 +284,8 @@ func (l *Log) Append(entries ...Entry) uint64 {
 
 func (l *Log) isOwn(e Entry) bool { return !e.Hole() && e.First.Origin.Member() == l.opts.Member }
 
-// recent returns entries from position on, if they are still in memory.
-func (l *Log) recent(position uint64) (entries []Entry, inMemory bool) {
+// Recent returns entries from position on, if they are still in memory.
+func (l *Log) Recent(position uint64) (entries []Entry, inMemory bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if position > l.head {

@@ -163,5 +163,6 @@ func (l *Log) Inherit(old *Quarantined, stored, stable causal.Clock, room int64)
 	l.mu.Lock()
 	l.ownHead = l.own.last().next - 1
 	l.mu.Unlock()
+	l.surveyOrigins()
 	return l.own.sync()
 }

@@ -50,6 +50,9 @@ func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resum
 	if r.at.salt != seg.salt || r.position > position {
 		r.at = place{salt: seg.salt}
 	}
+	if r.position != position && !r.uncached {
+		r.at.offset = max(r.at.offset, r.stream.bookmarkBefore(seg.salt, position).offset)
+	}
 	file := scan(r.stream.files, r.stream.path(seg), r.at)
 	if r.uncached && r.at.offset == 0 {
 		vfs.Uncache(file.file)
@@ -62,6 +65,9 @@ func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resum
 				resumes = min(resumes, b.first)
 			}
 			break
+		}
+		if len(entries) == 0 {
+			r.stream.noteBookmark(seg.salt, bookmark{b.first, b.offset})
 		}
 		next := min(b.next(), seg.next) // a start may have cut the block short
 		entries = append(entries, b.entries[r.position-b.first:next-b.first]...)

@@ -19,8 +19,10 @@ type segment struct {
 	// salt is random. It is in the file's name, where no bad sector of the file can take it.
 	salt     uint32
 	bytes    int64
-	spans    []span // in origin order
+	spans    []span // in the order of their origins, and then of their counters
 	lastTwin uint64 // the highest twin among its entries
+	// bookmarks has a place for each chunk of the file, which is zero until this process has written or read there.
+	bookmarks []bookmark
 
 	// indexed says that its spans came from an index, and so include the entries that damage has taken.
 	indexed bool
@@ -32,8 +34,24 @@ type segment struct {
 	lost bool
 }
 
-// A span bounds one origin's counters in a segment. It lets a replay seek to
-// its gap. An installed transfer can leave a hole inside one.
+// A bookmark says where a block begins, so that a reader need not search a file from its start.
+type bookmark struct {
+	position uint64
+	offset   int64
+}
+
+func (s *segment) noteBookmark(b bookmark) {
+	i := int(b.offset / chunkBytes)
+	for len(s.bookmarks) <= i {
+		s.bookmarks = append(s.bookmarks, bookmark{})
+	}
+	if known := &s.bookmarks[i]; known.offset == 0 || b.offset < known.offset {
+		*known = b
+	}
+}
+
+// A span is a run of one origin's counters in a segment. It lets a reader seek to an edit, and skip the segments
+// that have none of use. In a segment of format 3, a state delta may have left a hole inside one.
 type span struct {
 	origin    causal.Origin
 	low, high uint64
@@ -85,15 +103,40 @@ func (s *segment) add(e Entry) {
 		return
 	}
 	i, found := s.find(e.First.Origin)
+	if found {
+		if i = s.lastSpan(i); e.First.Counter > s.spans[i].high+1 {
+			i, found = i+1, false
+		}
+	}
 	if !found {
 		s.spans = slices.Insert(s.spans, i, span{origin: e.First.Origin, low: e.First.Counter})
 	}
-	s.spans[i].high = e.Last().Counter
+	s.spans[i].high = max(s.spans[i].high, e.Last().Counter)
+}
+
+// lastSpan returns the index of the last span that has the origin of the i-th.
+func (s *segment) lastSpan(i int) int {
+	for i+1 < len(s.spans) && s.spans[i+1].origin == s.spans[i].origin {
+		i++
+	}
+	return i
+}
+
+// highest returns an origin's last counter in s, or zero.
+func (s *segment) highest(o causal.Origin) uint64 {
+	if i, found := s.find(o); found {
+		return s.spans[s.lastSpan(i)].high
+	}
+	return 0
 }
 
 func (s *segment) holds(d causal.Dot) bool {
-	i, found := s.find(d.Origin)
-	return found && s.spans[i].low <= d.Counter && d.Counter <= s.spans[i].high
+	for i, _ := s.find(d.Origin); i < len(s.spans) && s.spans[i].origin == d.Origin; i++ {
+		if s.spans[i].low <= d.Counter && d.Counter <= s.spans[i].high {
+			return true
+		}
+	}
+	return false
 }
 
 // coveredBy reports whether c covers every edit in s.

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -176,6 +177,7 @@ func (s *stream) write(blocks []byte, entries []Entry) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last, bytes := s.segments[len(s.segments)-1], int64(len(blocks))
+	last.noteBookmark(bookmark{last.next, last.bytes})
 	last.bytes, s.bytes, s.reserved = last.bytes+bytes, s.bytes+bytes, max(0, s.reserved-bytes)
 	prefetch.All(last.spans[:min(len(last.spans), 8*len(entries))])
 	for _, e := range entries {
@@ -313,12 +315,35 @@ func (s *stream) size() int64 {
 func (s *stream) containing(position uint64) (segment, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, seg := range slices.Backward(s.segments) {
-		if seg.first <= position {
-			return segment{first: seg.first, next: seg.next, salt: seg.salt, bytes: seg.bytes}, nil
+	i := s.holding(position)
+	if i < 0 {
+		return segment{}, ErrDropped
+	}
+	seg := s.segments[i]
+	return segment{first: seg.first, next: seg.next, salt: seg.salt, bytes: seg.bytes}, nil
+}
+
+// bookmarkBefore returns the last known bookmark that is at or before a position, in the segment that has a salt.
+func (s *stream) bookmarkBefore(salt uint32, position uint64) (best bookmark) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := s.holding(position); i >= 0 && s.segments[i].salt == salt {
+		for _, b := range s.segments[i].bookmarks {
+			if b.offset > 0 && b.position <= position {
+				best = b
+			}
 		}
 	}
-	return segment{}, ErrDropped
+	return best
+}
+
+// noteBookmark is for a reader that has come to a block of the segment that has a salt.
+func (s *stream) noteBookmark(salt uint32, b bookmark) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := s.holding(b.position); i >= 0 && s.segments[i].salt == salt {
+		s.segments[i].noteBookmark(b)
+	}
 }
 
 func (s *stream) damaged() bool {
@@ -327,9 +352,9 @@ func (s *stream) damaged() bool {
 	return slices.ContainsFunc(s.segments, func(seg *segment) bool { return seg.lost })
 }
 
-// locate returns the first position of the segment that holds d, looking no
+// locate returns the positions of the segment that holds d, looking no
 // further back than position floor.
-func (s *stream) locate(d causal.Dot, floor uint64) (position uint64, found bool) {
+func (s *stream) locate(d causal.Dot, floor uint64) (first, next uint64, found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range slices.Backward(s.segments) {
@@ -337,10 +362,26 @@ func (s *stream) locate(d causal.Dot, floor uint64) (position uint64, found bool
 			break
 		}
 		if seg.holds(d) {
-			return seg.first, true
+			return seg.first, seg.next, true
 		}
 	}
-	return 0, false
+	return 0, 0, false
+}
+
+// skip returns the position after the sealed segment that holds a position, unless that segment is wanted.
+// It then returns the position itself.
+func (s *stream) skip(position uint64, wanted func(*segment) bool) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := s.holding(position); i >= 0 && i < len(s.segments)-1 && !s.segments[i].lost && !wanted(s.segments[i]) {
+		return s.segments[i].next
+	}
+	return position
+}
+
+// holding returns the index of the last segment that begins at or before a position, or -1. It needs mu.
+func (s *stream) holding(position uint64) int {
+	return sort.Search(len(s.segments), func(i int) bool { return s.segments[i].first > position }) - 1
 }
 
 // clock returns each origin's last edit in the stream.

@@ -2,8 +2,11 @@ package wal
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"sort"
+
+	"depotledger.example/depot/internal/causal"
 )
 
 // tailChunkBytes bounds what is copied as the tail grows, and what is held after it has been dropped.
@@ -12,30 +15,56 @@ const tailChunkBytes = 256 << 10
 // A tail is the latest entries, in memory. It is in chunks, because one slice of
 // a hundred thousand would stop every edit for milliseconds whenever it grew.
 type tail struct {
-	chunks           [][]Entry // none is empty
-	bytes, lastBytes int64     // of all the entries, and of those added to the last chunk
+	chunks           []chunk // none is empty
+	bytes, lastBytes int64   // of all the entries, and of those added to the last chunk
+}
+
+// A chunk is consecutive entries, and the origin of each as a page has it.
+type chunk struct {
+	entries []Entry
+	origins []causal.Origin
+}
+
+func (c chunk) first() uint64 { return c.entries[0].Position }
+
+func (c chunk) from(i int) chunk {
+	return chunk{slices.Clip(c.entries[i:]), slices.Clip(c.origins[i:])}
 }
 
 func (t *tail) add(e Entry) {
 	if last := len(t.chunks) - 1; last < 0 {
-		t.chunks, t.lastBytes = append(t.chunks, nil), 0
+		t.chunks, t.lastBytes = append(t.chunks, chunk{}), 0
 	} else if t.lastBytes >= tailChunkBytes {
-		t.chunks, t.lastBytes = append(t.chunks, make([]Entry, 0, len(t.chunks[last])*9/8)), 0
+		room := len(t.chunks[last].entries) * 9 / 8
+		t.chunks, t.lastBytes = append(t.chunks, chunk{make([]Entry, 0, room), make([]causal.Origin, 0, room)}), 0
 	}
 	last := &t.chunks[len(t.chunks)-1]
-	*last = append(*last, e)
+	last.entries, last.origins = append(last.entries, e), append(last.origins, e.First.Origin)
 	t.bytes, t.lastBytes = t.bytes+e.size(), t.lastBytes+e.size()
 }
 
-// from returns some entries from position on, or none if it does not hold that one.
-func (t *tail) from(position uint64) []Entry {
-	i := sort.Search(len(t.chunks), func(i int) bool { return t.chunks[i][0].Position > position }) - 1
-	if i < 0 {
-		return nil
+// first returns the position of the oldest entry, which is above all others if there is none.
+func (t *tail) first() uint64 {
+	if len(t.chunks) == 0 {
+		return math.MaxUint64
 	}
-	chunk := t.chunks[i]
-	return slices.Clip(chunk[min(position-chunk[0].Position, uint64(len(chunk))):])
+	return t.chunks[0].first()
 }
+
+// chunkFrom returns some entries from position on, or none if it does not hold that one.
+func (t *tail) chunkFrom(position uint64) chunk {
+	i := len(t.chunks) - 1
+	if i >= 0 && t.chunks[i].first() > position { // nearly every reader is in the last
+		i = sort.Search(i, func(i int) bool { return t.chunks[i].first() > position }) - 1
+	}
+	if i < 0 {
+		return chunk{}
+	}
+	c := t.chunks[i]
+	return c.from(int(min(position-c.first(), uint64(len(c.entries)))))
+}
+
+func (t *tail) from(position uint64) []Entry { return t.chunkFrom(position).entries }
 
 // allFrom is from, with every later entry.
 func (t *tail) allFrom(position uint64) []Entry {
@@ -49,11 +78,26 @@ func (t *tail) allFrom(position uint64) []Entry {
 	return slices.Concat(parts...)
 }
 
-func newestFirst(chunks [][]Entry) iter.Seq[*Entry] {
+// locate returns the position of the entry that has a dot. That origin has none after position last.
+func (t *tail) locate(d causal.Dot, last uint64) (position uint64, found bool) {
+	for _, c := range slices.Backward(t.chunks) {
+		if c.first() > last {
+			continue
+		}
+		for i := min(len(c.origins)-1, int(last-c.first())); i >= 0; i-- {
+			if c.origins[i] == d.Origin && c.entries[i].First.Counter <= d.Counter {
+				return c.entries[i].Position, d.Counter <= c.entries[i].Last().Counter
+			}
+		}
+	}
+	return 0, false
+}
+
+func newestFirst(chunks []chunk) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
-		for _, chunk := range slices.Backward(chunks) {
-			for i := len(chunk) - 1; i >= 0; i-- {
-				if !yield(&chunk[i]) {
+		for _, c := range slices.Backward(chunks) {
+			for i := len(c.entries) - 1; i >= 0; i-- {
+				if !yield(&c.entries[i]) {
 					return
 				}
 			}
@@ -63,10 +107,11 @@ func newestFirst(chunks [][]Entry) iter.Seq[*Entry] {
 
 // shrink drops entries, but none after position, until it takes at most limit.
 func (t *tail) shrink(limit int64, position uint64) {
-	for len(t.chunks) > 0 && t.bytes > limit && t.chunks[0][0].Position <= position {
-		t.bytes -= t.chunks[0][0].size()
-		if t.chunks[0] = t.chunks[0][1:]; len(t.chunks[0]) == 0 {
-			t.chunks[0], t.chunks = nil, t.chunks[1:]
+	for len(t.chunks) > 0 && t.bytes > limit && t.chunks[0].first() <= position {
+		oldest := &t.chunks[0]
+		t.bytes -= oldest.entries[0].size()
+		if oldest.entries, oldest.origins = oldest.entries[1:], oldest.origins[1:]; len(oldest.entries) == 0 {
+			*oldest, t.chunks = chunk{}, t.chunks[1:]
 		}
 	}
 }

@@ -1,0 +1,146 @@
+package wal
+
+import (
+	"cmp"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Run is consecutive edits of one origin: those after one counter, up to and including another.
+type Run struct{ After, Last uint64 }
+
+// An originLog is what the log has of one origin, in both streams and in memory.
+type originLog struct {
+	runs []Run // in order, with a hole between each two
+	// last is its highest counter so far, and position is at or after that entry's. Both outlast a drop.
+	last, position uint64
+}
+
+func (o *originLog) add(r Run, position uint64) {
+	if n := len(o.runs); n > 0 && r.After <= o.last {
+		o.runs[n-1].Last = max(o.last, r.Last)
+	} else if r.Last > o.last {
+		o.runs = append(o.runs, r)
+	}
+	o.last, o.position = max(o.last, r.Last), max(o.position, position)
+}
+
+func (o originLog) holds(counter uint64) bool {
+	return slices.ContainsFunc(o.runs, func(r Run) bool { return r.After < counter && counter <= r.Last })
+}
+
+// dropThrough forgets the edits up to and including a counter.
+func (o *originLog) dropThrough(counter uint64) {
+	if o.runs = slices.DeleteFunc(o.runs, func(r Run) bool { return r.Last <= counter }); len(o.runs) > 0 {
+		o.runs[0].After = max(o.runs[0].After, counter)
+	}
+}
+
+// Held returns the runs of each origin that has edits in the log. The first run says where the origin's log
+// begins, and a state delta has left a hole before each later one. Edits that the disk has damaged still count
+// as held: only a Selection that comes to them can tell.
+func (l *Log) Held() map[causal.Origin][]Run {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	origins := 0
+	for range l.origins.All {
+		origins++
+	}
+	held, runs := make(map[causal.Origin][]Run, origins), make([]Run, 0, origins)
+	for origin, o := range l.origins.All {
+		if first := len(runs); len(o.runs) > 0 {
+			runs = append(runs, o.runs...)
+			held[origin] = slices.Clip(runs[first:])
+		}
+	}
+	return held
+}
+
+// Holds reports whether Held has a dot.
+func (l *Log) Holds(d causal.Dot) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.origins.Get(d.Origin).holds(d.Counter)
+}
+
+// surveyOrigins sets l.origins from the segments. Every entry must have been written.
+func (l *Log) surveyOrigins() {
+	type placedSpan struct {
+		span
+		position uint64
+	}
+	var spans []placedSpan
+	for _, s := range []*stream{l.own, l.window} {
+		s.mu.Lock()
+		for _, seg := range s.segments {
+			last := seg.next - 1
+			if s == l.own {
+				last = seg.lastTwin
+			}
+			for _, span := range seg.spans {
+				spans = append(spans, placedSpan{span, last})
+			}
+		}
+		s.mu.Unlock()
+	}
+	slices.SortFunc(spans, func(a, b placedSpan) int { return cmp.Compare(a.low, b.low) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.origins.Clear()
+	for _, s := range spans {
+		l.origins.At(s.origin).add(Run{s.low - 1, s.high}, s.position)
+	}
+}
+
+// noteDropped takes a segment that has left a stream out of l.origins, but for what the other stream still has.
+func (l *Log) noteDropped(s *stream, spans []span) {
+	for _, span := range spans {
+		through := span.high
+		if span.origin.Member() == l.opts.Member {
+			through = min(through, s.other.lowest(span.origin)-1)
+		}
+		l.mu.Lock()
+		l.origins.At(span.origin).dropThrough(through)
+		l.mu.Unlock()
+	}
+}
+
+// lowest returns an origin's first counter in the stream, or unknown if it has none.
+func (s *stream) lowest(o causal.Origin) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.segments {
+		if i, found := seg.find(o); found {
+			return seg.spans[i].low
+		}
+	}
+	return unknown
+}
+
+// locate returns a spot that is at or before the entry of a dot, and after every earlier segment's.
+// For a dot that has yet to come, that is the end of the log.
+func (l *Log) locate(d causal.Dot) (_ spot, held bool) {
+	l.mu.Lock()
+	o, end := l.origins.Get(d.Origin), spot(l.head+1)
+	var recent tail
+	if held = o.holds(d.Counter); held {
+		recent.chunks = slices.Clone(l.tail.chunks)
+	}
+	l.mu.Unlock()
+	if !held {
+		return end, d.Counter > o.last
+	}
+	// Memory has every entry that no segment had when its chunks were copied.
+	first, next, inWindow := l.window.locate(d, 0)
+	if !inWindow || next > recent.first() {
+		if position, found := recent.locate(d, o.position); found {
+			return spot(position), true
+		}
+	}
+	if inWindow {
+		return spot(first), true
+	}
+	first, _, held = l.own.locate(d, 0)
+	return ownSpot(first), held
+}
