@@ -35,13 +35,13 @@ func TestUpdateDocRefusesToReplaceAPartWithOneOfItsKind(t *testing.T) {
 	}
 }
 
-func TestUpdateDocEditsTwoObjectsThoughOneTakesAValueThatTheOtherHad(t *testing.T) {
+func TestUpdateDocEditsTwoLikeObjectsOnlyIfItsTypeHoldsThemWhole(t *testing.T) {
 	type job struct{ Title, Status string }
 	const stored = `{"a":{"Title":"oil","Status":"doing","by":"Ann"},"b":{"Title":"wash","Status":"next","by":"Bo"}}`
 	advance := func(jobs *map[string]job) { (*jobs)["a"], (*jobs)["b"] = job{"oil", "done"}, job{"wash", "doing"} }
-	if sent, err := patchSent(stored, advance); sent != `{"a":{"Status":"done"},"b":{"Status":"doing"}}` {
-		t.Errorf("sent %s, and returned %v", sent, err)
-	}
+	wantSent(t, stored, advance, ``, client.ErrUnseenField)
+	wantSent(t, `{"a":{"Title":"oil","Status":"doing"},"b":{"Title":"wash","Status":"next"}}`, advance,
+		`{"a":{"Status":"done"},"b":{"Status":"doing"}}`, nil)
 }
 
 // A count of zero looks like that of the field in conflict, which was not shown.
@@ -127,18 +127,22 @@ func TestUpdateDocLeavesUndeclaredFieldsWithTheirElementsWhateverIsEdited(t *tes
 	}
 }
 
-func TestUpdateDocInsertsAndRemovesElementsBesideUndeclaredFields(t *testing.T) {
+func TestUpdateDocOnlyAppendsToElementsWithUndeclaredFields(t *testing.T) {
 	row := []examined{{1}, {2}, {3}}
 	for defects := range 8 {
 		for i := range len(row) + 1 {
 			stored, sent, err := changeAxles(row, defects, func(axles []examined) []examined { return slices.Insert(axles, i, examined{4}) })
-			if want := slices.Insert(stored, i, map[string]int{"Exams": 4}); fmt.Sprint(sent) != fmt.Sprint(want) {
+			if defects != 0 && i < len(row) {
+				wantRefusal(t, sent, err)
+			} else if want := slices.Insert(stored, i, map[string]int{"Exams": 4}); fmt.Sprint(sent) != fmt.Sprint(want) {
 				t.Errorf("it sent %v, and returned %v; want %v", sent, err, want)
 			}
 		}
 		for i := range row {
 			stored, sent, err := changeAxles(row, defects, func(axles []examined) []examined { return slices.Delete(axles, i, i+1) })
-			if want := slices.Delete(stored, i, i+1); fmt.Sprint(sent) != fmt.Sprint(want) {
+			if defects != 0 {
+				wantRefusal(t, sent, err)
+			} else if want := slices.Delete(stored, i, i+1); fmt.Sprint(sent) != fmt.Sprint(want) {
 				t.Errorf("it sent %v, and returned %v; want %v", sent, err, want)
 			}
 		}
@@ -146,11 +150,19 @@ func TestUpdateDocInsertsAndRemovesElementsBesideUndeclaredFields(t *testing.T) 
 }
 
 func TestUpdateDocReordersElementsThatHaveNoUndeclaredField(t *testing.T) {
-	wantSent(t, `{"Log":[{"at":9007199254740993},{"at":1.50}]}`, func(w *struct{ Log []any }) { slices.Reverse(w.Log) },
-		`{"Log":[{"at":1.50},{"at":9007199254740993}]}`, nil)
+	reverse := func(w *struct{ Log []any }) { slices.Reverse(w.Log) }
+	wantSent(t, `{"Log":[{"at":1e3},{"at":1.50}]}`, reverse, `{"Log":[{"at":1.50},{"at":1e3}]}`, nil)
+	wantSent(t, `{"Log":[{"at":9007199254740993},{"at":1.50}]}`, reverse, ``, client.ErrUnseenField)
 }
 
-func TestUpdateDocTellsADeclaredZeroFromAnUndeclaredOneInAnElementThatMoves(t *testing.T) {
+func wantRefusal(t *testing.T, sent []map[string]int, err error) {
+	t.Helper()
+	if sent != nil || !errors.Is(err, client.ErrUnseenField) {
+		t.Errorf("it sent %v, and returned %v; want a refusal", sent, err)
+	}
+}
+
+func TestUpdateDocMovesNoElementWithAStoredZeroThatItsTypeLeavesOut(t *testing.T) {
 	type job struct {
 		ID   string
 		Done bool           `json:",omitempty"`
@@ -163,14 +175,14 @@ func TestUpdateDocTellsADeclaredZeroFromAnUndeclaredOneInAnElementThatMoves(t *t
 	reverse := func(w *struct{ Jobs []job }) { slices.Reverse(w.Jobs) }
 	for name, zero := range map[string]string{"Done": `false`, "Note": `""`, "Km": `0`, "Wear": `0.0`, "Tags": `[]`, "Bins": `{}`} {
 		first := `{"ID":"b","` + name + `":` + zero + `}`
-		wantSent(t, `{"Jobs":[`+first+`,{"ID":"a"}]}`, reverse, `{"Jobs":[{"ID":"a"},`+first+`]}`, nil)
+		wantSent(t, `{"Jobs":[`+first+`,{"ID":"a"}]}`, reverse, ``, client.ErrUnseenField)
 		wantSent(t, `{"Jobs":[{"ID":"b","other":`+zero+`},{"ID":"a"}]}`, reverse, ``, client.ErrUnseenField)
 	}
 }
 
-func TestUpdateDocRemovesOneOfTwoElementsThatAreOnlySpelledApart(t *testing.T) {
+func TestUpdateDocRemovesAnElementThoughAnotherIsSpelledOtherwise(t *testing.T) {
 	type check struct{ State, By string }
-	const failed = `{"State":"failed","By":"al","why":"crack"}`
+	const failed = `{"State":"failed","By":"al"}`
 	wantSent(t, `{"Checks":[{"State":"ok","By":"al"},`+failed+`,{"By":"al","State":"ok"}]}`, func(w *struct{ Checks []check }) { w.Checks = w.Checks[1:] },
-		`{"Checks":[`+failed+`,{"State":"ok","By":"al"}]}`, nil)
+		`{"Checks":[`+failed+`,{"By":"al","State":"ok"}]}`, nil)
 }

@@ -34,8 +34,7 @@ type doorway[P any] struct {
 }
 
 // inEveryPlace edits a part with an undeclared field in each place that encoding/json can find it, and passes on what was sent.
-// A place is opaque if the names in the document do not lead to it.
-func inEveryPlace[P any](edit func(*P), check func(place string, opaque bool, sent string, err error)) {
+func inEveryPlace[P any](edit func(*P), check func(place string, sent string, err error)) {
 	type (
 		beside struct {
 			doorway[P]
@@ -66,31 +65,31 @@ func inEveryPlace[P any](edit func(*P), check func(place string, opaque bool, se
 		}
 	)
 	const door = `{"Door":{"ID":"a","by":"jo"}}`
-	try := func(place string, opaque bool) func(string, error) {
-		return func(sent string, err error) { check(place, opaque, sent, err) }
+	try := func(place string) func(string, error) {
+		return func(sent string, err error) { check(place, sent, err) }
 	}
-	try("a field", false)(patchSent(door, func(v *Way) { edit(&v.Part) }))
-	try("under a field of its Go name", false)(patchSent(door, func(v *beside) { edit(&v.doorway.Part) }))
-	try("under an ignored field", false)(patchSent(door, func(v *ignored) { edit(&v.Part) }))
-	try("by unexported fields", false)(patchSent(strings.Replace(door, "Door", "door", 1), func(v *privateAbove) { v.door, v.private.door = nil, nil; edit(&v.Part) }))
-	try("over an embedded field", false)(patchSent(door, func(v *shadowing) { edit(&v.Door) }))
-	try("in an embedded pointer", false)(patchSent(door, func(v *pointed) { edit(&v.Part) }))
-	try("in a named embedded field", false)(patchSent(`{"in":`+door+`}`, func(v *named) { edit(&v.Part) }))
-	try("under a text key", false)(patchSent(`{"a/b":`+door+`}`, func(v *map[string]*Way) { edit(&(*v)["a/b"].Part) }))
-	try("under an integer key", false)(patchSent(`{"7":`+door+`}`, func(v *map[int]*Way) { edit(&(*v)[7].Part) }))
-	try("under a key that is never read as itself", true)(patchSent(`{"2027-01-10T08:00:00+05:30":`+door+`}`, func(v *map[time.Time]*Way) {
+	try("a field")(patchSent(door, func(v *Way) { edit(&v.Part) }))
+	try("under a field of its Go name")(patchSent(door, func(v *beside) { edit(&v.doorway.Part) }))
+	try("under an ignored field")(patchSent(door, func(v *ignored) { edit(&v.Part) }))
+	try("by unexported fields")(patchSent(strings.Replace(door, "Door", "door", 1), func(v *privateAbove) { v.door, v.private.door = nil, nil; edit(&v.Part) }))
+	try("over an embedded field")(patchSent(door, func(v *shadowing) { edit(&v.Door) }))
+	try("in an embedded pointer")(patchSent(door, func(v *pointed) { edit(&v.Part) }))
+	try("in a named embedded field")(patchSent(`{"in":`+door+`}`, func(v *named) { edit(&v.Part) }))
+	try("under a text key")(patchSent(`{"a/b":`+door+`}`, func(v *map[string]*Way) { edit(&(*v)["a/b"].Part) }))
+	try("under an integer key")(patchSent(`{"7":`+door+`}`, func(v *map[int]*Way) { edit(&(*v)[7].Part) }))
+	try("under a key that is never read as itself")(patchSent(`{"2027-01-10T08:00:00+05:30":`+door+`}`, func(v *map[time.Time]*Way) {
 		for _, way := range *v {
 			edit(&way.Part)
 		}
 	}))
-	try("in a wrapper", true)(patchSent(door, func(v *wrapper[Way]) { edit(&v.Door.Part) }))
-	try("in a wrapper's pointer", true)(patchSent(door, func(v *wrapper[*Way]) { edit(&v.Door.Part) }))
+	try("in a wrapper")(patchSent(door, func(v *wrapper[Way]) { edit(&v.Door.Part) }))
+	try("in a wrapper's pointer")(patchSent(door, func(v *wrapper[*Way]) { edit(&v.Door.Part) }))
 }
 
 func zero[P any](part *P) { *part = *new(P) }
 
-func TestUpdateDocDropsUndeclaredFieldsOnlyWithAPartThatIsRemoved(t *testing.T) {
-	cleared := func(place string, _ bool, sent string, err error) {
+func TestUpdateDocDropsNoUndeclaredFieldWithAPartThatIsClearedOrRemoved(t *testing.T) {
+	cleared := func(place string, sent string, err error) {
 		if !strings.Contains(sent, `{"ID":null}`) && !(errors.Is(err, client.ErrUnseenField) && strings.Contains(err.Error(), "Patch")) {
 			t.Errorf("cleared %s: it sent %s, and returned %v", place, sent, err)
 		}
@@ -100,8 +99,8 @@ func TestUpdateDocDropsUndeclaredFieldsOnlyWithAPartThatIsRemoved(t *testing.T) 
 	inEveryPlace(zero[latch], cleared)
 	inEveryPlace(func(part **tag) { zero(*part) }, cleared)
 
-	removed := func(place string, opaque bool, sent string, err error) {
-		if !strings.Contains(sent, `oor":null`) && !(opaque && errors.Is(err, client.ErrUnseenField)) {
+	removed := func(place string, sent string, err error) {
+		if sent != "" || !errors.Is(err, client.ErrUnseenField) {
 			t.Errorf("removed %s: it sent %s, and returned %v", place, sent, err)
 		}
 	}
@@ -110,5 +109,5 @@ func TestUpdateDocDropsUndeclaredFieldsOnlyWithAPartThatIsRemoved(t *testing.T) 
 	inEveryPlace(zero[*latch], removed)
 	inEveryPlace(zero[*tag], removed)
 	wantSent(t, `{"a":{"b":{"id":9007199254740993}}}`, func(doc *map[string]any) { delete((*doc)["a"].(map[string]any), "b") }, `{"a":{"b":null}}`, nil)
-	wantSent(t, `{"7":{"ID":"a","by":"jo"},"8":{"ID":"b"}}`, func(doc *map[int]seal) { delete(*doc, 7) }, `{"7":null}`, nil)
+	wantSent(t, `{"7":{"ID":"a","by":"jo"},"8":{"ID":"b"}}`, func(doc *map[int]seal) { delete(*doc, 8) }, `{"8":null}`, nil)
 }

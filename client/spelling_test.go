@@ -40,7 +40,7 @@ func (r rack) MarshalJSON() ([]byte, error) {
 
 func TestUpdateDocKeepsTheUnseenFieldsOfReorderedElements(t *testing.T) {
 	wantSent(t, `{"Parts":[{"ID":"a","km":1},{"ID":"b","km":2}]}`, func(w *struct{ Parts rack }) { w.Parts = w.Parts[1:] },
-		`{"Parts":[{"ID":"b","km":2}]}`, nil)
+		``, client.ErrUnseenField)
 }
 
 func TestUpdateDocRefusesToChangeANameThatItsTypeRespells(t *testing.T) {
@@ -129,7 +129,7 @@ func TestUpdateDocMakesEachPairOfChangesOrRefusesForEveryKindOfType(t *testing.T
 		mayRefuse bool
 	}{
 		{change: func(w *fussyWagon) { w.Name = "8" }},
-		{change: func(w *fussyWagon) { delete(w.Fitted, "left") }},
+		{func(w *fussyWagon) { delete(w.Fitted, "left") }, true},
 		{change: func(w *fussyWagon) { w.Axles[10] = 2 }},
 		{change: func(w *fussyWagon) { w.At[0] = 54 }},
 		{change: func(w *fussyWagon) { w.Roads = w.Roads[1:] }},
@@ -309,8 +309,8 @@ func TestUpdateDocDropsNoUndeclaredFieldOfAClearedStructThatValidates(t *testing
 	const one = `{"ID":"a","by":"jo"}`
 	wantSent(t, `{"door":`+one+`}`, func(v *van) { v.Door = seal{} }, ``, client.ErrUnseenField)
 	wantSent(t, `{"door":{"ID":"a"}}`, func(v *van) { v.Door = seal{} }, `{"door":null}`, nil)
-	wantSent(t, `{"Hatch":`+one+`}`, func(v *van) { v.Hatch = nil }, `{"Hatch":null}`, nil)
-	wantSent(t, `{"Spare":{"a":`+one+`,"b":{"ID":"b"}}}`, func(v *van) { delete(v.Spare, "a") }, `{"Spare":{"a":null}}`, nil)
+	wantSent(t, `{"Hatch":`+one+`}`, func(v *van) { v.Hatch = nil }, ``, client.ErrUnseenField)
+	wantSent(t, `{"Spare":{"a":`+one+`,"b":{"ID":"b"}}}`, func(v *van) { delete(v.Spare, "a") }, ``, client.ErrUnseenField)
 	wantSent(t, `{"7":{"door":`+one+`}}`, func(v *map[string]*van) { (*v)["7"].Door = seal{} }, ``, client.ErrUnseenField)
 }
 
@@ -324,19 +324,19 @@ func (w *meteredWagon) UnmarshalJSON(text []byte) error {
 	return (*checkedWagon)(w).UnmarshalJSON(text)
 }
 
-func TestUpdateDocTriesEachEntryWithoutTheOthers(t *testing.T) {
+func TestUpdateDocReadsADocumentOnlyAFewTimesHoweverManyEntriesChange(t *testing.T) {
 	fitted := map[int]any{}
 	for i := range 200 {
-		fitted[i] = map[string]string{"ID": "old", "by": "jo"}
+		fitted[i] = map[string]string{"ID": "old"}
 	}
-	stored, _ := json.Marshal(map[string]any{"Name": "7", "At": []int{1, 2}, "Fitted": fitted})
+	stored, _ := json.Marshal(map[string]any{"Name": "7", "by": "jo", "At": []int{1, 2}, "Fitted": fitted})
 	meteredBytes = 0
 	_, err := patchSent(string(stored), func(w *meteredWagon) {
 		for name := range w.Fitted {
 			w.Fitted[name] = fitting{"new" + name}
 		}
 	})
-	if err != nil || meteredBytes > 50*len(stored) {
+	if err != nil || meteredBytes > 5*len(stored) {
 		t.Errorf("the type read %d bytes for a document of %d, and the error was %v", meteredBytes, len(stored), err)
 	}
 }

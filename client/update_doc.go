@@ -9,12 +9,12 @@ import (
 	"slices"
 )
 
-// These say why [UpdateDoc] wrote nothing. [Client.GetDoc] shows all that is stored, and [Client.Patch] changes it.
+// These say why [UpdateDoc] wrote nothing. [Client.GetDoc] shows all that is stored.
 var (
 	// ErrUnseenConflict says that it would have overwritten a field whose
 	// conflicting values the caller was not shown. [Conflict.Patch] resolves one.
 	ErrUnseenConflict = errors.New("the field has conflicting values")
-	// ErrUnseenField says that it would have lost a field that the type does not declare, or a number that it rounds.
+	// ErrUnseenField says that it would have lost a field that the type does not declare, or a value that it alters.
 	// It also says that the type cannot tell a missing value from a zero.
 	// A field whose stored name differs only in case from the type's is not declared either.
 	ErrUnseenField = errors.New("the change would lose a part of the value that its type does not hold")
@@ -26,13 +26,12 @@ var (
 // that changed. So fields that T does not declare are kept, and so are concurrent
 // changes to other fields. A missing document starts as T's zero value.
 //
-// An array is sent whole, with its unchanged elements as they are stored. Editing an element that has
-// fields which T does not declare, or moving such a value to another field, is refused with [ErrUnseenField].
-// So is removing one in an update that adds an object, or changes one with like fields, since that may be a move.
-// So is editing one in an update that gives another object some of its values. Make such changes in two updates.
-//
-// Elements are known only by what T declares. So an update that shifts one with undeclared fields must only insert, or only remove.
-// To reorder them, or to remove an object with undeclared fields from inside a type that renames or wraps its fields, use [Client.Patch].
+// Where T holds all that is stored, any change is allowed. Elsewhere its value cannot show whether a part was edited,
+// moved or replaced, so these are refused with [ErrUnseenField]. [Client.Edit] makes any of them:
+//   - any change but appending to an array that has undeclared fields;
+//   - removing an object that has undeclared fields;
+//   - editing such an object in an update that also changes a field, of the same name as one of its own, elsewhere;
+//   - writing a value that T has altered, such as a rounded number, or an enum's word for those that it does not know.
 //
 // A field that is in conflict is left at its zero value, and changing it is refused with
 // [ErrUnseenConflict].
@@ -48,12 +47,18 @@ var (
 // Sent again with its [IdempotencyKey], an update that was made is a different patch. Its error is then both
 // [ErrOutcomeUnknown] and [ErrIdempotencyMismatch], which says that the first write with that key was made.
 func UpdateDoc[T any](ctx context.Context, c *Client, key string, change func(*T) error, opts ...WriteOption) (Result, error) {
+	return updateDoc(ctx, c, key, opts, func(_ Document, value *T) error { return change(value) })
+}
+
+func updateDoc[T any](
+	ctx context.Context, c *Client, key string, opts []WriteOption, change func(Document, *T) error,
+) (Result, error) {
 	doc, err := c.GetDoc(ctx, key)
 	if err != nil {
 		return Result{}, err
 	}
 	var stopped error
-	patch, refusal := patchFor(doc, func(value *T) error { stopped = change(value); return stopped })
+	patch, refusal := patchFor(doc, func(value *T) error { stopped = change(doc, value); return stopped })
 	switch {
 	case stopped != nil:
 		return Result{}, stopped
@@ -101,8 +106,9 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 			return nil, fmt.Errorf("the type %T cannot read what it writes of %s", value, doc.Key)
 		}
 	}
-	d := differ{whole: whole, changes: appendChanges(nil, whole), conflicts: doc.Conflicts, recode: recode[T],
-		value: reflect.ValueOf(&value), outline: outline(whole.stored)}
+	d := differ{conflicts: doc.Conflicts, writes: writes{}}
+	d.altered = altered(whole.stored, whole.before, func(json.RawMessage) bool { return true })
+	d.writes.add("", whole.before, whole.after)
 	changed, err := d.diff(whole)
 	if err != nil {
 		return nil, err
@@ -121,8 +127,6 @@ func patchFor[T any](doc Document, change func(*T) error) (_ json.RawMessage, er
 	patch, err := marshal(changed)
 	if err != nil || string(patch) == "{}" { // as when a nil map has only been made
 		return nil, err
-	} else if writesRounded(whole.stored, whole.before, patch, recode[T]) {
-		return nil, fmt.Errorf("%s: a number would be stored rounded: %w", doc.Key, ErrUnseenField)
 	}
 	return patch, nil
 }
@@ -143,7 +147,6 @@ func matchNothing(req *call) {
 
 // recode returns what a T shows of a document, or nil if it cannot hold it.
 func recode[T any](doc json.RawMessage) json.RawMessage {
-	defer func() { _ = recover() }() // the document may be one of spelling.go's trials, which the type need not expect
 	var value T
 	if json.Unmarshal(doc, &value) != nil {
 		return nil

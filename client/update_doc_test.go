@@ -38,7 +38,9 @@ func TestUpdateDocSendsOnlyWhatChanged(t *testing.T) {
 	}{
 		{change: func(*wagon) {}},
 		{change: func(w *wagon) { w.Brakes.Pads = "<new>" }, sends: `{"brakes":{"pads":"<new>"}}`},
-		{change: func(w *wagon) { w.Note, w.Brakes = "", nil }, sends: `{"brakes":null,"note":null}`},
+		{change: func(w *wagon) { w.Note = "" }, sends: `{"note":null}`},
+		{change: func(w *wagon) { w.Brakes = nil }, err: client.ErrUnseenField},
+		{change: func(w *wagon) { w.Note, w.Brakes.Pads = "m", "new" }, sends: `{"brakes":{"pads":"new"},"note":"m"}`},
 		{change: func(w *wagon) { w.Parts = map[string]bool{"door": true} }, sends: `{"parts":{"axle":null,"door":true}}`},
 		{change: func(w *wagon) { w.Mass++; w.Stock.Add(-4) }, sends: `{"mass":9007199254740994,"stock":{"$inc":-4}}`},
 		{change: func(w *wagon) { w.Status = "fit" }, err: client.ErrUnseenConflict},
@@ -101,14 +103,16 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 		sends  string
 		err    error
 	}{
-		"an element is added": {change: func(w *oldWagon) { w.Parts = append([]part{{Kind: "door"}}, w.Parts...) },
-			sends: `{"Parts":[{"kind":"door"},` + axle + `,` + pads + `,` + hose + `]}`},
-		"an element is removed": {change: func(w *oldWagon) { w.Parts = w.Parts[1:] }, sends: `{"Parts":[` + pads + `,` + hose + `]}`},
-		"an element that is all declared is edited": {change: func(w *oldWagon) { w.Parts[3].Kind = "pipe" },
-			sends: `{"Parts":[` + axle + `,` + pads + `,{"kind":"pipe","spare":800}]}`},
-		"a rounded number is replaced": {change: func(w *oldWagon) { w.Readings[2] = 7 }, sends: `{"Readings":[{"at":9007199254740993},{"mass":1.50},7]}`},
-		"an entry is deleted":          {change: func(w *oldWagon) { delete(w.Bays, "a") }, sends: `{"Bays":{"a":null}}`},
-		"the last field is cleared":    {change: func(w *oldWagon) { w.Defect.Note = "" }, sends: `{"Defect":{"Note":null}}`},
+		"an element is added": {change: func(w *oldWagon) { w.Parts = append(w.Parts, part{Kind: "door"}) },
+			sends: `{"Parts":[` + axle + `,` + pads + `,` + hose + `,{"kind":"door"}]}`},
+		"a number is added to rounded ones": {change: func(w *oldWagon) { w.Readings = append(w.Readings, 7) },
+			sends: `{"Readings":[` + readings + `,7]}`},
+
+		"an element is removed":                     {change: func(w *oldWagon) { w.Parts = w.Parts[1:] }, err: client.ErrUnseenField},
+		"an element that is all declared is edited": {change: func(w *oldWagon) { w.Parts[3].Kind = "pipe" }, err: client.ErrUnseenField},
+		"a rounded number is replaced":              {change: func(w *oldWagon) { w.Readings[2] = 7 }, err: client.ErrUnseenField},
+		"an entry is deleted":                       {change: func(w *oldWagon) { delete(w.Bays, "a") }, err: client.ErrUnseenField},
+		"the last field is cleared":                 {change: func(w *oldWagon) { w.Defect.Note = "" }, err: client.ErrUnseenField},
 
 		"an element with more fields is edited":      {change: func(w *oldWagon) { w.Parts[0].Kind = "wheel" }, err: client.ErrUnseenField},
 		"an element with a rounded number is edited": {change: func(w *oldWagon) { w.Readings[0].(map[string]any)["ok"] = true }, err: client.ErrUnseenField},
@@ -119,7 +123,7 @@ func TestUpdateDocKeepsWhatItsTypeDoesNotHoldOrRefuses(t *testing.T) {
 		"an entry is renamed":                        {change: func(w *oldWagon) { w.Bays = map[string]part{"b": w.Bays["a"]} }, err: client.ErrUnseenField},
 		"the type holds too few elements":            {change: func(w *oldWagon) { w.Pair[0] = 7 }, err: client.ErrUnseenField},
 		"a name is stored in another case":           {change: func(w *oldWagon) { w.Status = "stopped" }, err: client.ErrUnseenField},
-		"a counter in an array is added to":          {change: func(w *oldWagon) { w.Parts[3].Spare.Add(-4) }, err: client.ErrBadRequest},
+		"a counter in an array is added to":          {change: func(w *oldWagon) { w.Removed = []part{{Spare: new(client.Counter)}}; w.Removed[0].Spare.Add(-4) }, err: client.ErrBadRequest},
 	} {
 		sent := make(chan string, 1)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -214,11 +218,13 @@ func TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo(t *testin
 		"and another takes its place": {change: func(w *train) { w.Bays["b"], *w.Front = cracked(*w.Front), fitted{Kind: "new"} }},
 		"up, over its parent":         {change: func(w *train) { w.Kind, w.Rear = w.Rear.Kind, nil }},
 		"out of a field that is left out once it is empty": {change: func(w *train) { w.Bays["b"], w.Spare = w.Spare, fitted{} }},
-		"one is edited, and another added":                 {func(w *train) { w.Front.Kind, w.Bays["b"] = "worn", fitted{Kind: "new"} }, `{"Bays":{"b":{"Kind":"new"}},"Front":{"Kind":"worn"}}`},
+		"one is edited, and another added":                 {change: func(w *train) { w.Front.Kind, w.Bays["b"] = "worn", fitted{Kind: "new"} }},
 		"unedited, and its like takes its place":           {change: func(w *train) { w.Bays["b"], *w.Front = *w.Front, cracked(*w.Front) }},
-		"it is only removed":                               {func(w *train) { w.Rear, w.Log.By = nil, "Bob"; w.Changes.Add(1) }, `{"Changes":{"$inc":1},"Log":{"By":"Bob"},"Rear":null}`},
-		"two are removed":                                  {func(w *train) { w.Rear, w.List = nil, w.List[1:] }, `{"List":[{"Kind":"hose"}],"Rear":null}`},
-		"it has no more":                                   {func(w *train) { w.List, w.Scrap = w.List[:1], []fitted{cracked(w.List[1])} }, `{"List":[{"Kind":"door","serial":4}],"Scrap":[{"Kind":"hose","Note":"cracked"}]}`},
+		"it is only removed":                               {change: func(w *train) { w.Rear, w.Log.By = nil, "Bob"; w.Changes.Add(1) }},
+		"it is edited beside objects of other kinds": {func(w *train) { w.Front.Kind, w.Log.By = "worn", "Bob"; w.Changes.Add(1) },
+			`{"Changes":{"$inc":1},"Front":{"Kind":"worn"},"Log":{"By":"Bob"}}`},
+		"two are removed": {change: func(w *train) { w.Rear, w.List = nil, w.List[1:] }},
+		"it has no more":  {change: func(w *train) { w.List, w.Scrap = w.List[:1], []fitted{cracked(w.List[1])} }},
 	} {
 		if got, err := patchSent(stored, c.change); got != c.sends || errors.Is(err, client.ErrUnseenField) != (c.sends == "") {
 			t.Errorf("%s: sent %s, and returned %v; want %q", name, got, err, c.sends)
@@ -257,7 +263,7 @@ func TestUpdateDocAddsTheFirstElementOfASetBesideFieldsThatItDoesNotDeclare(t *t
 	}
 }
 
-func TestUpdateDocTellsAnEditBesideANewObjectFromAMove(t *testing.T) {
+func TestUpdateDocRefusesAnEditBesideANewObjectThatMayBeAMove(t *testing.T) {
 	type task struct {
 		Title string
 		Done  bool
@@ -266,11 +272,11 @@ func TestUpdateDocTellsAnEditBesideANewObjectFromAMove(t *testing.T) {
 	tick := func(tasks *map[string]task) {
 		(*tasks)["a"], (*tasks)["b"] = task{Title: "oil", Done: true}, task{Title: "wash"}
 	}
-	if got, err := patchSent(`{"a":{"Title":"oil","Done":false,"by":"Ann"}}`, tick); got != `{"a":{"Done":true},"b":{"Done":false,"Title":"wash"}}` {
+	if got, err := patchSent(`{"a":{"Title":"oil","Done":false,"by":"Ann"}}`, tick); !errors.Is(err, client.ErrUnseenField) {
 		t.Errorf("sent %s, and returned %v", got, err)
 	}
 	begin := func(root *task) { root.Title, root.Done, root.Inner = "service", true, &task{Title: "wash"} }
-	if got, err := patchSent(`{"Title":"oil","Done":false,"by":"Ann"}`, begin); err != nil {
+	if got, err := patchSent(`{"Title":"oil","Done":false,"by":"Ann"}`, begin); !errors.Is(err, client.ErrUnseenField) {
 		t.Errorf("sent %s, and returned %v", got, err)
 	}
 	nest := func(root *task) { was := *root; *root = task{Title: "service", Inner: &was} }

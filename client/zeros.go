@@ -50,9 +50,9 @@ func meansNone(value json.RawMessage) bool {
 
 func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 	stored, was, plain := members(f.stored), allMembers(f.before), allMembers(f.read)
-	twins := d.twinsAt(f.path, stored, was)
+	unshown := d.unshownAt(f.path, stored, was)
 	for _, name := range slices.Sorted(maps.Keys(is)) {
-		member := field{path: f.path + "/" + pointerEscaper.Replace(name), stored: stored[name], before: was[name], after: is[name], read: plain[name]}
+		member := f.member(name, stored, was, is, plain)
 		if string(member.after) == replacedCount && d.inConflict(member.path) {
 			return fmt.Errorf("%s: %w", member.path, ErrUnseenConflict)
 		} else if member.before == nil {
@@ -62,7 +62,7 @@ func (d differ) checkZeroMembers(f field, is map[string]json.RawMessage) error {
 			continue
 		}
 		if member.stored == nil && !meansNone(member.after) {
-			if other := twins.of(name); other != "" {
+			if other := unshown.sourceOf(name, member); other != "" {
 				member.stored = stored[other]
 			}
 		}
@@ -81,7 +81,6 @@ func (d differ) checkZeroElements(f field, is []json.RawMessage) error {
 	for _, element := range is {
 		remains[string(element)] = true
 	}
-	d.inArray = true
 	was := elements(f.before)
 	stored := append(elements(f.stored), make([]json.RawMessage, len(was))...)
 	for i, element := range was {

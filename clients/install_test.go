@@ -101,7 +101,7 @@ func goFromArchive(t *testing.T, repository, project string) []string {
 // goProject makes a module that takes the client from a source.
 func goProject(t *testing.T, project, source string, environment ...string) []string {
 	saveExample(t, "../client/README.md", "go", filepath.Join(project, "main.go"), `package main
-import ("context"; "os"; "depotledger.example/depot/client")
+import ("context"; "errors"; "os"; "depotledger.example/depot/client")
 func main() { if err := example(context.Background()); err != nil { panic(err) } }
 func example(ctx context.Context) error {
 `, "return err }")

@@ -102,7 +102,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Clerk2: Any bad request dropped the check of a file's increments](bug-clerk2-any-bad-request-dropped-the-check.md) | 2027-01-09 | Fixed |
 | [Clerk3: A joined CSV whose second header had other columns was misread](bug-clerk3-a-second-header-with-other-columns.md) | 2027-01-09 | Fixed |
 | [Clerk4: A sync after concurrent changes prolonged a withdrawn key](bug-clerk4-a-sync-prolonged-a-withdrawn-key.md) | 2027-01-09 | Fixed |
-| [Clerk5: Go's UpdateDoc writes back a string that its type has changed](bug-clerk5-a-changed-string-was-written-back.md) | 2027-01-09 | Open |
+| [Clerk5: Go's UpdateDoc writes back a string that its type has changed](bug-clerk5-a-changed-string-was-written-back.md) | 2027-01-09 | Fixed |
 | [Clerk6: The runbook's line revoked nothing if two tokens had the name](bug-clerk6-two-tokens-of-one-name.md) | 2027-01-09 | Fixed |
 | [Client1: A proxy's error page made a saved write look unmade](bug-client1-a-proxys-error-page.md) | 2027-01-09 | Fixed |
 | [Client10: Import refused three sound CSVs with false causes](bug-client10-sound-csvs-refused.md) | 2027-01-09 | Fixed |
@@ -284,7 +284,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Dusk3: Go's UpdateDoc dropped the undeclared fields of a cleared struct that shadows a field](bug-dusk3-a-shadowed-field-hid-a-struct.md) | 2027-01-10 | Fixed |
 | [Dusk4: Go's UpdateDoc dropped the undeclared fields of a cleared struct that has a default](bug-dusk4-a-default-hid-a-cleared-struct.md) | 2027-01-10 | Fixed |
 | [Dusk5: Go's Update stores a rounded number that its type reads from another name](bug-dusk5-a-number-under-a-former-name.md) | 2027-01-10 | Fixed |
-| [Dusk5b: Go's updates miss a number that their type moves, and rounds by its own rule](bug-dusk5b-a-number-that-its-type-moves-and-rounds.md) | 2027-01-10 | Open |
+| [Dusk5b: Go's updates miss a number that their type moves, and rounds by its own rule](bug-dusk5b-a-number-that-its-type-moves-and-rounds.md) | 2027-01-10 | Fixed |
 | [Dusk6: A sound row stops an import under a header that has a digit](bug-dusk6-a-sound-row-under-a-header-with-a-digit.md) | 2027-01-10 | Fixed |
 | [Dusk6b: A sound row of codes stops an import under a header that has a digit](bug-dusk6b-a-row-that-could-be-a-header.md) | 2027-01-10 | Open |
 | [Edge1: A watch missed the delete of the edge's own write](bug-edge1-watch-misses-a-delete.md) | 2027-01-09 | Fixed |
@@ -413,7 +413,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Kiosk13: A tablet's two streams waited for each other after their home lost its disk](bug-kiosk13-two-streams-waited-for-each-other.md) | 2027-01-10 | Fixed |
 | [Kiosk14: An edge's two streams waited for each other after their home lost its disk](bug-kiosk14-two-streams-waited-for-each-other.md) | 2027-01-10 | Fixed |
 | [Kiosk2: Go's UpdateDoc gave an element's undeclared fields to another](bug-kiosk2-undeclared-fields-went-to-another-element.md) | 2027-01-10 | Fixed |
-| [Kiosk2b: Go's UpdateDoc takes edits that look like one removal or insertion for that](bug-kiosk2b-edits-that-look-like-a-removal.md) | 2027-01-10 | Open |
+| [Kiosk2b: Go's UpdateDoc takes edits that look like one removal or insertion for that](bug-kiosk2b-edits-that-look-like-a-removal.md) | 2027-01-10 | Fixed |
 | [Kiosk3: A tablet's limit on spares dropped a delete, and kept the put before it](bug-kiosk3-a-put-outlasted-its-delete-among-spares.md) | 2027-01-10 | Fixed |
 | [Kiosk3b: A tablet's put can outlast its delete, if its stream is called stable later](bug-kiosk3b-a-put-becomes-stable-after-its-delete.md) | 2027-01-10 | Open |
 | [Kiosk4: An evicted tablet took a repeat while the first save was still on its way](bug-kiosk4-a-repeat-overtook-an-evicted-push.md) | 2027-01-10 | Fixed |
@@ -749,7 +749,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal5: Go's UpdateDoc changed the wrong value if its type needed a field](bug-signal5-updatedoc-and-a-type-that-validates.md) | 2027-01-09 | Fixed |
 | [Signal5b: Go's UpdateDoc dropped the undeclared fields of a cleared struct that validates](bug-signal5b-a-cleared-struct-lost-its-undeclared-fields.md) | 2027-01-09 | Fixed |
 | [Signal5c: Go's UpdateDoc dropped the undeclared fields of a cleared struct whose name its outer type invents](bug-signal5c-a-cleared-struct-under-an-invented-name.md) | 2027-01-10 | Fixed |
-| [Signal6: Go's UpdateDoc takes a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Open |
+| [Signal6: Go's UpdateDoc takes a sorted array's numbers for rounded ones](bug-signal6-numbers-paired-by-place.md) | 2027-01-09 | Fixed |
 | [Signal6b: Go's updates miss a rounded number under a key that their type respells](bug-signal6b-a-rounded-number-under-a-respelled-key.md) | 2027-01-10 | Fixed |
 | [Signal7: Go's UpdateDoc panicked on a sound tuple](bug-signal7-a-trial-panicked-the-type.md) | 2027-01-09 | Fixed |
 | [Signal8: A revoked token could end an old disk's wait once that had any link](bug-signal8-a-link-ended-the-doubt-of-tokens.md) | 2027-01-09 | Fixed |
@@ -829,11 +829,11 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ticket10: A CSV's count is doubled at a member that is behind on a slow line](bug-ticket10-import-behind-a-slow-line.md) | 2027-01-10 | Fixed |
 | [Ticket11: The runbook's line revoked the operator's token, and left the leaked one](bug-ticket11-the-operators-token-went-first.md) | 2027-01-10 | Fixed |
 | [Ticket2: A conflict in a map's key `A` made Go's UpdateDoc refuse a change to `a`](bug-ticket2-a-conflict-blocked-a-key-in-another-case.md) | 2027-01-09 | Fixed |
-| [Ticket2b: A conflict in a map's key `A` that its type cannot read makes Go's UpdateDoc refuse a change to `a`](bug-ticket2b-an-unreadable-conflict-in-another-case.md) | 2027-01-10 | Open |
+| [Ticket2b: A conflict in a map's key `A` that its type cannot read makes Go's UpdateDoc refuse a change to `a`](bug-ticket2b-an-unreadable-conflict-in-another-case.md) | 2027-01-10 | Fixed |
 | [Ticket3: Go's Update took a default for a rounded number](bug-ticket3-a-default-was-taken-for-a-rounded-number.md) | 2027-01-09 | Fixed |
 | [Ticket4: Go's Update stored a rounded number beside an undeclared one](bug-ticket4-an-undeclared-number-hid-a-rounded-one.md) | 2027-01-09 | Fixed |
 | [Ticket5: Go's UpdateDoc took quadratic time if its type needed a field](bug-ticket5-trials-took-quadratic-time.md) | 2027-01-09 | Fixed |
-| [Ticket5b: Go's UpdateDoc takes quadratic time if its type needs a long field](bug-ticket5b-a-type-that-needs-a-long-field.md) | 2027-01-09 | Open |
+| [Ticket5b: Go's UpdateDoc takes quadratic time if its type needs a long field](bug-ticket5b-a-type-that-needs-a-long-field.md) | 2027-01-09 | Fixed |
 | [Ticket6: Go's UpdateDoc refused to edit an element with a respelled string](bug-ticket6-an-element-with-a-quoted-price-could-not-be-edited.md) | 2027-01-09 | Fixed |
 | [Ticket7: A sound row passed for a second header](bug-ticket7-a-sound-row-passed-for-a-header.md) | 2027-01-10 | Fixed |
 | [Ticket8: A second header with a year was read as a row](bug-ticket8-a-header-with-a-year.md) | 2027-01-10 | Fixed |
@@ -956,7 +956,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Wicket5: An edge's remake sent its whole backlog again for each write](bug-wicket5-a-remake-sent-the-backlog-for-each-write.md) | 2027-01-10 | Fixed |
 | [Wicket6: A parent that had been removed by force stopped a sound edge](bug-wicket6-a-removed-parent-stopped-an-edge.md) | 2027-01-10 | Fixed |
 | [Wicket7: An edge loses a `$max` that it sends again, if a member had beaten the better ones](bug-wicket7-thinned-for-values-that-the-view-lacks.md) | 2027-01-10 | Open |
-| [Wicket8: Some declared zeros still stop Go's UpdateDoc from sorting elements](bug-wicket8-some-declared-zeros-stop-a-sort.md) | 2027-01-10 | Open |
+| [Wicket8: Some declared zeros still stop Go's UpdateDoc from sorting elements](bug-wicket8-some-declared-zeros-stop-a-sort.md) | 2027-01-10 | Withdrawn |
 | [Works1: A backup that had excused the sound member could outrank it](bug-works1-an-excused-backup-outranks-its-cluster.md) | 2027-01-10 | Fixed |
 | [Works2: A member that had once accepted stale data ranked as an old disk for good](bug-works2-an-accepted-disk-ranks-low-for-good.md) | 2027-01-10 | Fixed |
 | [Works3: An import of a backup of 1.0 waits for increments that 1.0 later folded](bug-works3-an-import-waits-for-folded-increments.md) | 2027-01-10 | Open |

@@ -16,6 +16,6 @@ Go's values have no identity, so a move that leaves no value to show for it is s
 
 A `Counter` that read as zero and was moved onto a field in conflict was sent as an increment. Each now remembers the field that it was read from, in maps too, so that case is exact.
 
-**Tests.** `TestUpdateDocRefusesToReplaceAPartWithOneOfItsKind`, `TestUpdateDocRefusesToMoveAZeroCounterOntoAConflict`, `TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo`, `TestUpdateDocTellsAnEditBesideANewObjectFromAMove`, `TestUpdateDocSeesAMoveIntoAListThatHasItsLike`, `TestUpdateDocTakesNoObjectForItsOwnCopy`, `TestUpdateDocAddsTheFirstElementOfASetBesideFieldsThatItDoesNotDeclare`.
+**Tests.** `TestUpdateDocRefusesToReplaceAPartWithOneOfItsKind`, `TestUpdateDocRefusesToMoveAZeroCounterOntoAConflict`, `TestUpdateDocRefusesToMoveAValueWithMoreFieldsThoughItIsEditedToo`, `TestUpdateDocRefusesAnEditBesideANewObjectThatMayBeAMove`, `TestUpdateDocSeesAMoveIntoAListThatHasItsLike`, `TestUpdateDocTakesNoObjectForItsOwnCopy`, `TestUpdateDocAddsTheFirstElementOfASetBesideFieldsThatItDoesNotDeclare`.
 
 **Cost.** Some updates that meant no move are refused with `ErrUnseenField`, and must be made in two.

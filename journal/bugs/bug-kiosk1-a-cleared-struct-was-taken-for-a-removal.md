@@ -12,6 +12,6 @@ Looking at the value, and not the type, also shows a cleared struct behind a poi
 
 **Rejected.** Following a wrapper into its only field. That guesses again, and a wrong guess loses data.
 
-**Test.** `TestUpdateDocDropsUndeclaredFieldsOnlyWithAPartThatIsRemoved` clears and removes four kinds of part in twelve places.
+**Test.** `TestUpdateDocDropsNoUndeclaredFieldWithAPartThatIsClearedOrRemoved` clears and removes four kinds of part in twelve places.
 
 **Cost.** A true removal is refused too, if the object has undeclared fields and lies in a wrapper or an ordered map whose Go fields do not have the document's names. That needs `Patch`. The time was not measured.

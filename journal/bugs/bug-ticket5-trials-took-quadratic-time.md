@@ -8,6 +8,6 @@
 
 **Fix.** It is first repeated among the document's top fields of up to 256 bytes.
 
-**Test.** `TestUpdateDocTriesEachEntryWithoutTheOthers`.
+**Test.** `TestUpdateDocReadsADocumentOnlyAFewTimesHoweverManyEntriesChange`.
 
 **Cost.** [Ticket5b](bug-ticket5b-a-type-that-needs-a-long-field.md) remains.

@@ -8,6 +8,6 @@
 
 **Fix.** The element is passed through the type with other values in place of its zeros. A field that then shows is declared.
 
-**Test.** `TestUpdateDocTellsADeclaredZeroFromAnUndeclaredOneInAnElementThatMoves`.
+**Test.** `TestUpdateDocMovesNoElementWithAStoredZeroThatItsTypeLeavesOut`.
 
 **Cost.** One trial for each such element that moves. A type that rejects the trial's value is still refused, and needs `Patch`.

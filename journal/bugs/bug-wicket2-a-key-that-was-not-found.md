@@ -8,6 +8,6 @@
 
 **Fix.** Only the last name of a path may be missing from its map. Any other miss is refused.
 
-**Test.** `TestUpdateDocDropsUndeclaredFieldsOnlyWithAPartThatIsRemoved`.
+**Test.** `TestUpdateDocDropsNoUndeclaredFieldWithAPartThatIsClearedOrRemoved`.
 
 **Cost.** Removing an object with undeclared fields from inside such an entry needs `Patch`.

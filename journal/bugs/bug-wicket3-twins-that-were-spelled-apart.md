@@ -8,6 +8,6 @@
 
 **Fix.** Elements that hide no field are compared as the type writes them.
 
-**Test.** `TestUpdateDocRemovesOneOfTwoElementsThatAreOnlySpelledApart`.
+**Test.** `TestUpdateDocRemovesAnElementThoughAnotherIsSpelledOtherwise`.
 
 **Cost.** None.

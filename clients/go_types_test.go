@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/client"
-	"depotledger.example/depot/internal/bugtest"
 )
 
 // goPatch returns the patch that Go's UpdateDoc sends for a change to a document.
@@ -49,18 +48,16 @@ func (f *fitness) UnmarshalText(text []byte) error {
 }
 
 func TestGoWritesBackNoStringThatItsTypeHasChanged(t *testing.T) {
-	bugtest.ExpectFailure(t, "Clerk5", `it sent .*"other"`, func(t *testing.T) {
-		type wagon struct {
-			Checks []struct {
-				By    string
-				Grade fitness
-			}
+	type wagon struct {
+		Checks []struct {
+			By    string
+			Grade fitness
 		}
-		sent, err := goPatch(t, `{"Checks":[{"By":"jo","Grade":"cracked"}]}`, func(w *wagon) { w.Checks[0].By = "al" })
-		if !errors.Is(err, client.ErrUnseenField) && !strings.Contains(sent, "cracked") {
-			t.Errorf("it sent %s, and returned %v", sent, err)
-		}
-	})
+	}
+	sent, err := goPatch(t, `{"Checks":[{"By":"jo","Grade":"cracked"}]}`, func(w *wagon) { w.Checks[0].By = "al" })
+	if !errors.Is(err, client.ErrUnseenField) && !strings.Contains(sent, "cracked") {
+		t.Errorf("it sent %s, and returned %v", sent, err)
+	}
 }
 
 func TestGoCopiesNoRoundedNumberFromAKeyThatItsTypeRespells(t *testing.T) {
@@ -77,23 +74,19 @@ type price float64
 func (p price) MarshalJSON() ([]byte, error) { return fmt.Appendf(nil, "%.2f", float64(p)), nil }
 
 func TestGoCopiesNoNumberThatItsTypeMovesAndRoundsByItsOwnRule(t *testing.T) {
-	bugtest.ExpectFailure(t, "Dusk5b", `it sent .*1\.23\b`, func(t *testing.T) {
-		type yard struct{ Fee map[fitness]price }
-		sent, err := goPatch(t, `{"Fee":{"worn":1.234}}`, func(y *yard) { y.Fee["fit"] = y.Fee["other"] })
-		if !errors.Is(err, client.ErrUnseenField) {
-			t.Errorf("it sent %s, and returned %v", sent, err)
-		}
-	})
+	type yard struct{ Fee map[fitness]price }
+	sent, err := goPatch(t, `{"Fee":{"worn":1.234}}`, func(y *yard) { y.Fee["fit"] = y.Fee["other"] })
+	if !errors.Is(err, client.ErrUnseenField) {
+		t.Errorf("it sent %s, and returned %v", sent, err)
+	}
 }
 
 func TestGoChangesAMapsKeyBesideAnUnreadableConflictInAnotherCase(t *testing.T) {
-	bugtest.ExpectFailure(t, "Ticket2b", `is stored as "A"`, func(t *testing.T) {
-		type yard struct{ Bays map[string]int }
-		const stored = `{"Bays":{"a":1}},"conflicts":[{"path":"/Bays/A","values":[{"value":"shut"},{"value":3}]}]`
-		if _, err := goPatch(t, stored, func(y *yard) { y.Bays["a"] = 2 }); err != nil {
-			t.Error(err)
-		}
-	})
+	type yard struct{ Bays map[string]int }
+	const stored = `{"Bays":{"a":1}},"conflicts":[{"path":"/Bays/A","values":[{"value":"shut"},{"value":3}]}]`
+	if _, err := goPatch(t, stored, func(y *yard) { y.Bays["a"] = 2 }); err != nil {
+		t.Error(err)
+	}
 }
 
 // A seal reads only an object with an ID.
@@ -126,16 +119,14 @@ func TestGoDropsNoUndeclaredFieldOfAClearedStructUnderAnInventedName(t *testing.
 }
 
 func TestGoTellsEditsFromARemovalThatLooksTheSame(t *testing.T) {
-	bugtest.ExpectFailure(t, "Kiosk2b", `it sent .*cracked`, func(t *testing.T) {
-		type wagon struct{ Axles []struct{ Exams int } }
-		sent, err := goPatch(t, `{"Axles":[{"Exams":1},{"Exams":2,"defect":"cracked"}]}`, func(w *wagon) {
-			w.Axles = w.Axles[:1]
-			w.Axles[0].Exams++
-		})
-		if strings.Contains(sent, "cracked") {
-			t.Errorf("it sent %s, and returned %v", sent, err)
-		}
+	type wagon struct{ Axles []struct{ Exams int } }
+	sent, err := goPatch(t, `{"Axles":[{"Exams":1},{"Exams":2,"defect":"cracked"}]}`, func(w *wagon) {
+		w.Axles = w.Axles[:1]
+		w.Axles[0].Exams++
 	})
+	if strings.Contains(sent, "cracked") {
+		t.Errorf("it sent %s, and returned %v", sent, err)
+	}
 }
 
 type numberedRoad struct{ N int }
@@ -148,15 +139,13 @@ func (s sortedRoads) MarshalJSON() ([]byte, error) {
 }
 
 func TestGoTakesNoNumberOfASortedArrayForARoundedOne(t *testing.T) {
-	bugtest.ExpectFailure(t, "Signal6", `would be stored rounded`, func(t *testing.T) {
-		type yard struct {
-			Roads sortedRoads
-			Free  int
-		}
-		if _, err := goPatch(t, `{"Roads":[{"N":3,"by":"jo"},{"N":2}],"Free":7}`, func(y *yard) { y.Free = 2 }); err != nil {
-			t.Error(err)
-		}
-	})
+	type yard struct {
+		Roads sortedRoads
+		Free  int
+	}
+	if _, err := goPatch(t, `{"Roads":[{"N":3,"by":"jo"},{"N":2}],"Free":7}`, func(y *yard) { y.Free = 2 }); err != nil {
+		t.Error(err)
+	}
 }
 
 // A partsList needs its part 0, and counts the bytes that it reads.
@@ -174,38 +163,34 @@ func (p *partsList) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-func TestGoTriesEachEntryWithoutAllTheOthersThoughItsTypeNeedsOne(t *testing.T) {
-	bugtest.ExpectFailure(t, "Ticket5b", `read the document \d+ times`, func(t *testing.T) {
-		parts := map[int]any{}
-		for i := range 100 {
-			parts[i] = map[string]any{"Qty": 10 * i, "bin": "b"}
-		}
-		stored, _ := json.Marshal(map[string]any{"Parts": parts})
-		_, err := goPatch(t, string(stored), func(p *partsList) {
-			for i, part := range p.Parts {
-				part.Qty++
-				p.Parts[i] = part
-			}
-		})
-		if err != nil {
-			t.Fatal(err)
-		} else if times := partsListBytes / len(stored); times > 50 {
-			t.Errorf("the type read the document %d times", times)
+func TestGoRefusesToEditManyPartialEntriesWithoutReadingEach(t *testing.T) {
+	parts := map[int]any{}
+	for i := range 100 {
+		parts[i] = map[string]any{"Qty": 10 * i, "bin": "b"}
+	}
+	stored, _ := json.Marshal(map[string]any{"Parts": parts})
+	_, err := goPatch(t, string(stored), func(p *partsList) {
+		for i, part := range p.Parts {
+			part.Qty++
+			p.Parts[i] = part
 		}
 	})
+	if !errors.Is(err, client.ErrUnseenField) {
+		t.Fatal(err)
+	} else if times := partsListBytes / len(stored); times > 5 {
+		t.Errorf("the type read the document %d times", times)
+	}
 }
 
-func TestGoReordersElementsThatHaveADeclaredZeroTime(t *testing.T) {
-	bugtest.ExpectFailure(t, "Wicket8", `make it with Patch`, func(t *testing.T) {
-		type wagon struct {
-			Jobs []struct {
-				ID  string
-				Due time.Time `json:",omitzero"`
-			}
+func TestGoNamesEditWhenItRefusesToReorderElementsWithAZeroTime(t *testing.T) {
+	type wagon struct {
+		Jobs []struct {
+			ID  string
+			Due time.Time `json:",omitzero"`
 		}
-		const stored = `{"Jobs":[{"ID":"b","Due":"0001-01-01T00:00:00Z"},{"ID":"a"}]}`
-		if _, err := goPatch(t, stored, func(w *wagon) { slices.Reverse(w.Jobs) }); err != nil {
-			t.Error(err)
-		}
-	})
+	}
+	const stored = `{"Jobs":[{"ID":"b","Due":"0001-01-01T00:00:00Z"},{"ID":"a"}]}`
+	if _, err := goPatch(t, stored, func(w *wagon) { slices.Reverse(w.Jobs) }); !strings.Contains(fmt.Sprint(err), "Edit") {
+		t.Error(err)
+	}
 }
