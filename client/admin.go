@@ -20,8 +20,9 @@ type Member struct {
 	HoldingBackSeconds float64 `json:"holding_back_seconds"`
 	// UnreachableSeconds is how long there has been no route to it, or 0.
 	UnreachableSeconds float64 `json:"unreachable_seconds,omitempty"`
-	// Version is empty until the member has reported it.
+	// Version and Level are as of its last report, and zero until it has made one.
 	Version string `json:"version,omitempty"`
+	Level   int    `json:"level,omitempty"`
 }
 
 // Members lists the cluster.
@@ -52,6 +53,18 @@ func (c *Client) SetAddress(ctx context.Context, name, address string) error {
 // lack edits that only they hold, even ones that it has confirmed, until they are back. It needs admin rights.
 func (c *Client) Excuse(ctx context.Context, names ...string) error {
 	return c.sendJSON(ctx, http.MethodPost, "/v1/excuse", map[string]any{"members": names, "accept_stale_data": true})
+}
+
+// Upgrade raises the cluster to the level of the replica's release, for good, and returns that level. It fails with
+// [ErrConflict] until every member has reported that release, apart from those named. It needs admin rights.
+func (c *Client) Upgrade(ctx context.Context, without ...string) (level int, err error) {
+	req, err := jsonCall(http.MethodPost, "/v1/upgrade", map[string]any{"without": append([]string{}, without...)})
+	if err != nil {
+		return 0, err
+	}
+	var answer struct{ Level int }
+	err = c.do(ctx, req, &answer)
+	return answer.Level, err
 }
 
 // RemoveMember starts or continues a member's removal: call it until removed is

@@ -35,6 +35,7 @@ var sessionless = map[string][]string{
 	"schemas":     {"schemas", "schema", "concurrent"},
 	"scrub":       {"passes"},
 	"status":      {"clock_digest"},
+	"upgrade":     {"level"},
 	"validate":    {"invalid"},
 }
 

@@ -87,9 +87,12 @@ type EdgeSync struct {
 	OldestPendingSeconds float64 `json:"oldest_pending_seconds"`
 }
 
-// Format gives the format of all that a replica sends and stores.
+// Format says how far an upgrade has come.
 type Format struct {
-	InUse int `json:"in_use"`
+	InUse  int `json:"in_use"` // the level, which says what edits the replica may make
+	Newest int `json:"newest"` // the highest level that its release knows; zero from release 3.0
+	// Awaits names the members that [Client.Upgrade] would wait for.
+	Awaits []string `json:"awaits,omitempty"`
 }
 
 // Repair counts the work done to fill gaps, for this replica and for its peers.

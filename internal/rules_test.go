@@ -69,6 +69,7 @@ var layers = [][]string{
 	{"replication/wire", "datadir"},
 	{"replication/fork"},
 	{"replication/stream", "replication/delta", "replication/ranges"},
+	{"replication/link3"},
 	{"replication"},
 	{"node"},
 	{"edge"},

@@ -24,8 +24,9 @@ import (
 const foundingWorkers = 32
 
 type clusterCmd struct {
-	Init   clusterInitCmd   `cmd:"" help:"Found a cluster: its authority, and a folder for each member."`
-	Rotate clusterRotateCmd `cmd:"" help:"Replace the authority, the token key and every member's key."`
+	Init    clusterInitCmd    `cmd:"" help:"Found a cluster: its authority, and a folder for each member."`
+	Upgrade clusterUpgradeCmd `cmd:"" help:"Raise the cluster's level, once every member has this release."`
+	Rotate  clusterRotateCmd  `cmd:"" help:"Replace the authority, the token key and every member's key."`
 }
 
 type clusterInitCmd struct {

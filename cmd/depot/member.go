@@ -48,13 +48,17 @@ func (c *memberListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cl
 		return t.JSON(map[string]any{"members": members})
 	}
 	table := t.Table()
-	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tEDITS BEHIND\tHOLDING BACK TRIMMING\tVERSION\tLINK")
+	fmt.Fprintln(table, "NAME\tADDRESS\tSTATE\tEDITS BEHIND\tHOLDING BACK TRIMMING\tVERSION\tLEVEL\tLINK")
 	for _, m := range members {
-		holding := "-"
+		holding, level := "-", "-"
+		if m.Level != 0 {
+			level = fmt.Sprint(m.Level)
+		}
 		if m.HoldingBackSeconds >= 1 {
 			holding = display.Span(m.HoldingBackSeconds).String()
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", m.Name, m.Address, m.State, humanize.Comma(m.BehindEdits), holding, cmp.Or(m.Version, "-"), link(m))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n",
+			m.Name, m.Address, m.State, humanize.Comma(m.BehindEdits), holding, cmp.Or(m.Version, "-"), level, link(m))
 	}
 	return table.Flush()
 }

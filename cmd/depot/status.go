@@ -50,10 +50,10 @@ func printFigures(t *terminal.Terminal, s client.Status) error {
 		return table.Flush()
 	}
 	row("members", "%d, linked to %d", s.Members, s.Neighbours)
-	row("format", "%d", s.Format.InUse)
+	row("level", "%s", describeLevel(s.Format))
 	row("edits", "%s in all; since starting, %s written here and %s received", n(s.EditsTotal), n(s.EditsWritten), n(s.EditsDelivered))
-	if unshared := max(s.UnsharedEdits, s.UnsentEdits); unshared > 0 { // release 1.0 gives only the second
-		row("unsent", "%s may be on this disk alone: no member in reach is known to hold a copy", display.Count(unshared, "edit"))
+	if s.UnsharedEdits > 0 {
+		row("unsent", "%s may be on this disk alone: no member in reach is known to hold a copy", display.Count(s.UnsharedEdits, "edit"))
 	}
 	row("lag", "%s, the worst of late", display.Span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)

@@ -68,6 +68,7 @@ type Node interface {
 	SetAddress(ctx context.Context, name, address string) error
 	RemoveMember(ctx context.Context, name string, force bool) (removed bool, err error)
 	Excuse(names []string) error
+	Upgrade(without []string) error
 	Revoke(ctx context.Context, tokenID string) error
 	Backup(context.Context, io.Writer) error
 	Salvage(context.Context, node.SalvageRequest, salvage.Observer) (salvage.Report, error)

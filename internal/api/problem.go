@@ -84,7 +84,7 @@ var problems = []struct {
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{notACounter, 409, []error{document.ErrNotACounter}},
 	{notComparable, 409, []error{document.ErrNotComparable}},

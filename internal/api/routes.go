@@ -75,6 +75,7 @@ var routes = append([]route{
 	{method: "POST", path: "/v1/members", right: token.Admin, handle: admin(adminCall.addMember)},
 	{method: "PATCH", path: memberPath, right: token.Admin, handle: admin(adminCall.setAddress)},
 	{method: "DELETE", path: memberPath, right: token.Admin, handle: admin(adminCall.removeMember), query: terms{"force", "reopen"}},
+	{method: "POST", path: "/v1/upgrade", right: token.Admin, handle: admin(adminCall.upgrade)},
 	{method: "POST", path: "/v1/excuse", right: token.Admin, handle: admin(adminCall.excuse)},
 	{method: "GET", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revocations)},
 	{method: "POST", path: revocationsPath, right: token.Admin, handle: admin(adminCall.revoke)},

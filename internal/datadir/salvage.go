@@ -74,6 +74,10 @@ func (f *Folder) setAsideFolder(ctx context.Context, name string, members *roste
 	}
 	if found, _ := migrate.FormatOf(files, opts.Dir); found != 0 && found < format.Previous { // lockFolder meets any error
 		return f.oldFolder(ctx, name, old, members, observer)
+	} else if found == format.Current {
+		if err := f.format.Require("a salvage of " + name); err != nil {
+			return nil, nil, err
+		}
 	}
 	source := salvage.Source{
 		Name: name, Store: old.path(replica.StoreDir), Log: old.path(replica.LogDir),

@@ -124,7 +124,7 @@ func (e *Edge) Status() Status {
 	st, sync, census := e.state.Load(), e.syncStatus(), e.census.Load()
 	usage, _ := e.opts.FS.GetDiskUsage(e.opts.Dir)
 	s := node.Status{
-		Name: e.opts.Name, State: "syncing", Version: e.opts.Version, Format: node.FormatStatus{InUse: format.Current},
+		Name: e.opts.Name, State: "syncing", Version: e.opts.Version, Format: node.FormatStatus{InUse: format.Current, Newest: format.Current},
 		UptimeSeconds: time.Since(e.started).Seconds(), Members: len(st.Members),
 
 		EditsWritten: e.written.Load(), EditsDelivered: e.delivered.Load(), PropagationLagSeconds: sync.LagSeconds,

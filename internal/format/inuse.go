@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -19,12 +19,12 @@ type InUse struct {
 	// The link rises first, in memory. The level and the disk number rise together, once the marker is durable.
 	adopted, stored context.Context
 	adopt, store    context.CancelFunc
-	marking         sync.Mutex
+	marking         signal.Mutex
 }
 
 // At returns numbers that all start at one format, and are kept in no folder.
 func At(format int) *InUse {
-	u := &InUse{mark: func() error { return nil }}
+	u := &InUse{mark: func() error { return nil }, marking: signal.NewMutex()}
 	u.adopted, u.adopt = context.WithCancel(context.Background())
 	u.stored, u.store = context.WithCancel(context.Background())
 	if format >= Current {
@@ -81,11 +81,27 @@ func (u *InUse) Raised() <-chan struct{} {
 }
 
 // Raise stores the marker, and then takes all three numbers to Current. If it fails, none has risen.
-func (u *InUse) Raise() error {
+func (u *InUse) Raise() error { return u.raise(context.Background()) }
+
+// Adopt is Raise for a member that has met a peer at Current. If the disk refuses the marker, Adopt calls failed, which
+// must keep the member from storing any edit, and then raises the link alone, so that the member's own edits still leave.
+// It fails only if ctx ends while another call waits for the disk.
+func (u *InUse) Adopt(ctx context.Context, failed func(error)) error {
+	err := u.raise(ctx)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	failed(err)
+	u.adopt()
+	return nil
+}
+
+func (u *InUse) raise(ctx context.Context) error {
 	if u.Level() == Current {
 		return nil
+	} else if err := u.marking.LockContext(ctx); err != nil {
+		return err
 	}
-	u.marking.Lock()
 	defer u.marking.Unlock()
 	if u.Level() == Current {
 		return nil
@@ -96,3 +112,6 @@ func (u *InUse) Raise() error {
 	u.store()
 	return nil
 }
+
+// OnLinkRaised calls f, in a goroutine of its own, once the link number is Current. stop cancels that.
+func (u *InUse) OnLinkRaised(f func()) (stop func() bool) { return context.AfterFunc(u.adopted, f) }

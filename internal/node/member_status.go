@@ -20,8 +20,9 @@ type MemberStatus struct {
 	HoldingBackSeconds float64         `json:"holding_back_seconds"`
 	// UnreachableSeconds is how long there has been no route to it, or 0.
 	UnreachableSeconds float64 `json:"unreachable_seconds,omitzero"`
-	// Version is absent until the member has reported it.
+	// Version and Level are as of its last report, and absent until it has made one.
 	Version string `json:"version,omitempty"`
+	Level   int    `json:"level,omitempty"`
 }
 
 // Members returns every member, past ones too, in the order of their IDs.
@@ -40,8 +41,8 @@ func (n *Node) Members() []MemberStatus {
 	for _, m := range members.All() {
 		p, isPeer := peers[m.ID]
 		s := MemberStatus{Name: m.Name, ID: m.ID, Address: m.Address, Self: m.ID == n.Self().ID, Neighbour: p.Linked, Hops: p.Hops, BehindEdits: p.Behind}
-		if s.Version = p.Release; s.Self {
-			s.Version = n.opts.Version
+		if s.Version, s.Level = p.Release, levelOf(p); s.Self {
+			s.Version, s.Level = n.opts.Version, n.Format().Level()
 		}
 		if isPeer {
 			s.UnreachableSeconds = unreachable[m.Name].Seconds()

@@ -94,6 +94,7 @@ func Start(opts Options) (*Node, error) {
 		n.keeper.Wait()
 		return nil, err
 	}
+	n.logRaise(ctx)
 	n.keeper.Go(func() { n.keep(ctx) })
 	return n, nil
 }

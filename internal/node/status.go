@@ -18,11 +18,6 @@ import (
 	"depotledger.example/depot/internal/view/index"
 )
 
-// FormatStatus gives the format of all that a member sends and stores.
-type FormatStatus struct {
-	InUse int `json:"in_use"`
-}
-
 // SiblingLimits are how many siblings, and bytes of them, this member lets its own clients give one key.
 type SiblingLimits struct {
 	Count int   `json:"count"`
@@ -119,7 +114,7 @@ func (n *Node) Status() Status {
 	flushed, unflushed := r.StoreBytes()
 	usage, _ := n.opts.FS.GetDiskUsage(n.opts.Dir)
 	return Status{
-		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: FormatStatus{n.Format().Level()}, UptimeSeconds: time.Since(n.started).Seconds(),
+		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: n.formatStatus(view), UptimeSeconds: time.Since(n.started).Seconds(),
 		Members: len(n.roster().Members()), Neighbours: view.Links,
 
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
@@ -214,7 +209,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
 		Forced: disk.Forced || members.Forced(self),
 		Owing:  members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
-		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol,
+		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, TooOld: tooOld(view.Peers),
 	}
 	f.Owes = !f.Forced && !current.gossip.HandedOver()
 	f.Wary = view.Wary

@@ -312,7 +312,8 @@ func (g *Gossip) track(ctx context.Context, conn *transport.Conn) (hangUp func()
 	hangUpIfBanned(g, conn)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.conns[conn] = true; g.shunned(conn.Peer) { // since the call began
+	// The peer may have been removed since the call began, or let in again since a handshake that did not adopt its level.
+	if g.conns[conn] = true; g.shunned(conn.Peer) || conn.Link > g.Replica.Format().Link() {
 		conn.Close()
 	}
 	closeConn := conn.CloseWith(ctx)

@@ -35,7 +35,7 @@ type Options struct {
 	NodeState *nodestate.File
 	Counters  *Counters
 	Logger    *slog.Logger
-	// Release is the program's version, which peers only show.
+	// Release is the program's version, which peers go by before they raise the level.
 	Release string
 
 	Round, Retention time.Duration
@@ -138,6 +138,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.beat.began, g.beat.reviewed = g.began, g.began
 	g.calendar.Hear(time.Unix(g.NodeState.Get().RanAt, 0))
 	g.ctx, g.stop = context.WithCancel(context.Background())
+	g.Endpoint.SetLevel(transport.Level{Format: g.Replica.Format(), Failed: g.Replica.Fail})
 	g.connector, g.guard = transport.NewConnector(g.Endpoint, g.locate), g.newGuard()
 	deltas := delta.Options{
 		Replica: g.Replica, Guard: g.guard, Counters: &g.Counters.Counters, Logger: g.Logger, Budget: g.Budget, Bandwidth: g.bandwidth,

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -114,7 +115,7 @@ func (g *Gossip) round(spare float64) error {
 	claim.Meet(proven)
 	round := stability.Round{
 		Wall: g.WallClock(), Clock: clock, Rostered: rostered, Claim: g.sender.Limit(claim), Watermark: g.Replica.Watermark(),
-		Release: g.Release, NewNonce: newNonce, Unproven: !proven.CoversAll(clock),
+		Release: g.Release, Raised: g.Replica.Format().Level() == format.Current, NewNonce: newNonce, Unproven: !proven.CoversAll(clock),
 		RetiredEdits: g.Replica.Origins().Total(clock) - clock.Total(), Undelivered: undelivered,
 		Waiting: !g.Ready(), Stopped: g.Replica.FullForEdits() || g.Replica.AwaitsRoom() || g.Replica.Failure() != nil,
 		Damaged:   g.Replica.Damage().Any(), // after the clock, whose edits it may have lost

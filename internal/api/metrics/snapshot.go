@@ -40,7 +40,9 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 func (s snapshot) anywhere(out sink, status node.Status) {
 	gauge(out, "ready", "1 when the member answers about keys, 0 while it is syncing.", one(status.State == "ready"))
 	gauge(out, "build_info", "Always 1; the label gives the version.", 1, "version", status.Version)
-	gauge(out, "format_in_use", "The cluster's format, as far as this member knows.", status.Format.InUse)
+	gauge(out, "format_in_use", "The level, which says what edits this member may make.", status.Format.InUse)
+	gauge(out, "format_newest", "The highest level that this release knows.", status.Format.Newest)
+	gauge(out, "members_not_upgraded", "Members whose release a raise of the level waits for.", len(status.Format.Awaits))
 	gauge(out, "certificate_expiry_timestamp_seconds", "When the member's certificate runs out.", s.CertificateExpiry().Unix())
 	gauge(out, "api_held_bytes", "Bytes held for large requests and answers.", s.Bytes.Used())
 	gauge(out, "api_held_limit_bytes", "The most that may be so held.", s.Bytes.Size())

@@ -50,13 +50,14 @@ function route(m) {
 
 const Table = ({ members }) => html`<div class="members" tabindex="0" role="region" aria-label="Members, the most urgent first">
   <table>
-    <thead><tr><th>Member</th><th>State</th><th class="number">Edits behind</th><th class="number">Holding back trimming</th><th>Route</th><th>Address</th></tr></thead>
+    <thead><tr><th>Member</th><th>State</th><th class="number">Edits behind</th><th class="number">Holding back trimming</th><th>Route</th><th>Release</th><th>Address</th></tr></thead>
     <tbody>${members.map((m) => html`<tr key=${m.id}>
       <th scope="row">${m.name}</th>
       <td><${Mark} state=${m.state} /> ${m.state}</td>
       <td class="number">${m.behind_edits ? number(m.behind_edits) : "–"}</td>
       <td class="number">${m.holding_back_seconds ? duration(m.holding_back_seconds) : "–"}</td>
       <td>${route(m)}</td>
+      <td title=${m.version}>${m.version ? `${m.version.split("+")[0]}${m.level ? `, level ${m.level}` : ""}` : "–"}</td>
       <td class="quiet">${m.address}</td>
     </tr>`)}</tbody>
   </table>

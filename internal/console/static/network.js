@@ -67,6 +67,11 @@ const Conditions = ({ conditions, silence }) => html`<section class="card condit
   </details>`)}
 </section>`;
 
+function level({ in_use, newest, awaits = [] }) {
+  if (in_use >= newest) return String(in_use);
+  return `${in_use}; ${awaits.length ? `${count(awaits.length, "member")} to upgrade` : `ready for ${newest}`}`;
+}
+
 function Facts({ status }) {
   const facts = {
     "Records": bytes(status.store_bytes + status.unflushed_bytes),
@@ -76,6 +81,7 @@ function Facts({ status }) {
     "Tombstones": number(status.tombstones),
     "Running for": duration(status.uptime_seconds),
     "Version": status.version,
+    "Level": level(status.format),
   };
   return html`<section class="card">
     <header><h2>This depot</h2></header>

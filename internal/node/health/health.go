@@ -101,6 +101,8 @@ type Facts struct {
 	Expired   []string
 	// OtherProtocol names the members that refused this one's protocol.
 	OtherProtocol []string
+	// TooOld names the members in reach whose release this one does not run beside.
+	TooOld []string
 	// Absent is the members that there is no route to, the longest absent first.
 	Absent []Absence
 }
@@ -111,7 +113,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -339,15 +341,6 @@ func clock(f Facts) *Condition {
 		return nil
 	}
 	return &ClockWrong
-}
-
-func otherProtocol(f Facts) *Condition {
-	if len(f.OtherProtocol) == 0 {
-		return nil
-	}
-	return &Condition{"protocol_mismatch", Warning, "this member has no format in common with " + List(f.OtherProtocol),
-		"no edits pass between this member and them; both sides go on taking writes, as in a partition",
-		"finish the upgrade: install the later release wherever depot version shows an earlier one"}
 }
 
 func retention(f Facts) *Condition {

@@ -41,6 +41,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"trimming_waits warning":         func(f *Facts) { f.Holding, f.HeldFor = []string{"d204"}, 4*day },
 		"members_expired warning":        func(f *Facts) { f.Expired = []string{"d204"} },
 		"members_unreachable info":       func(f *Facts) { f.Absent = []Absence{{"d204", f.Now}} },
+		"release_too_old critical":       func(f *Facts) { f.TooOld = []string{"d204"} },
 		"protocol_mismatch warning":      func(f *Facts) { f.OtherProtocol = []string{"d204"} },
 		"removal_incomplete warning":     func(f *Facts) { f.Owing = []string{"d204"} },
 		"removal_reopened warning":       func(f *Facts) { f.Reopened = []string{"d204"} },

@@ -115,7 +115,9 @@ type View struct {
 	Withholds bool
 	// Delivered and Behind count the edits it had and lacked at its last report.
 	Delivered, Behind uint64
-	Release           string
+	// Release and Raised are as in MemberState.
+	Release string
+	Raised  bool
 }
 
 // View returns how a member looks from here.
@@ -128,6 +130,6 @@ func (t *Tracker) View(id causal.MemberID) View {
 		Expired: m.Expired, Waiting: m.claims.waiting, Stranded: m.claims.stranded, Stalled: m.Held > t.patience(), Held: m.Held,
 		Uncounted: m.oldest != nil && t.reviewedAt.Sub(m.countedAt) > t.patience(),
 		Withholds: len(m.claims.withheld) > 0,
-		Delivered: m.claims.delivered, Behind: m.behind, Release: m.claims.release,
+		Delivered: m.claims.delivered, Behind: m.behind, Release: m.Release, Raised: m.Raised,
 	}
 }

@@ -22,6 +22,9 @@ type MemberState struct {
 	Witness causal.MemberID `json:"witness,omitempty"`
 	// KnownToAll says that every member has reported its admission.
 	KnownToAll bool `json:"known_to_all,omitempty"`
+	// Release and Raised are as of its last report, so that members need not be up together for the level to be raised.
+	Release string `json:"release,omitempty"`
+	Raised  bool   `json:"raised,omitempty"`
 }
 
 // rememberRounds is how often Reported is brought up to date, since under load that costs a write.

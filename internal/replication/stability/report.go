@@ -111,6 +111,7 @@ type summary struct {
 	damaged   bool   // it may have lost some of the edits in its clock (R14)
 	retention time.Duration
 	release   string // of the author's program
+	raised    bool   // its level is format.Current, so the flag never meets release 3.0
 	verdicts  []verdict
 	// withheld is what the author has beyond the clock that it claims, as during a lease. It raises no watermark, but a poll needs it.
 	withheld causal.Clock
@@ -135,6 +136,7 @@ const (
 	flagUnproven
 	flagPolls
 	flagUndelivered
+	flagRaised
 )
 
 // A verdict says that a member is expired until it claims a later resync.
@@ -207,6 +209,9 @@ func (s summary) appendFlags(b []byte) []byte {
 	if s.unproven {
 		flags |= flagUnproven
 	}
+	if s.raised {
+		flags |= flagRaised
+	}
 	var rest []byte
 	if len(s.withheld) > 0 {
 		flags, rest = flags|flagWithheld, s.withheld.Append(rest)
@@ -223,7 +228,7 @@ func (s summary) appendFlags(b []byte) []byte {
 func readSummary(r *codec.Reader) summary {
 	s := summary{delivered: r.Uint(), foreign: r.Uint(), resynced: r.Uint(), waiting: r.Bool()}
 	flags := r.Uint()
-	s.damaged, s.unproven = flags&flagDamaged != 0, flags&flagUnproven != 0
+	s.damaged, s.unproven, s.raised = flags&flagDamaged != 0, flags&flagUnproven != 0, flags&flagRaised != 0
 	if s.stranded = flags&flagStranded != 0; flags&flagWithheld != 0 {
 		s.withheld = causal.ReadClock(r)
 	}

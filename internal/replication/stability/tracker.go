@@ -193,6 +193,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 	before := m.statement
 	if r.Claims != nil {
 		m.claims, m.clock, m.uncounted = r.Claims.summary, heard.last, true
+		m.Release, m.Raised = m.claims.release, m.claims.raised
 		if m.claims.echoes = heard.echoes; len(heard.echoes) > 0 {
 			m.claims.whole = heard.whole
 		}
@@ -308,7 +309,9 @@ type Round struct {
 	Damaged bool
 	// Departing says that it is leaving or removed. It is reported as Damaged is, since neither disk is to be counted on.
 	Departing bool
-	Release   string
+	// Release names its program, and Raised says that its level is the highest which that knows.
+	Release string
+	Raised  bool
 	// StableAt has the watermark of each neighbour, if this member cannot take that up until its disk is mended.
 	StableAt map[causal.MemberID]causal.Clock
 }
@@ -382,6 +385,7 @@ func (t *Tracker) report(r Round) {
 		damaged:   r.noCopy(),
 		retention: t.setting,
 		release:   r.Release,
+		raised:    r.Raised,
 	}
 	if len(r.Echoes) > 0 {
 		c.whole = r.Clock.Dots()

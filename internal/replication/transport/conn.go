@@ -24,6 +24,8 @@ import (
 type Conn struct {
 	Peer     causal.MemberID
 	PeerName string // as its certificate says
+	// Link is the link number that the handshake agreed on: format.Previous or format.Current.
+	Link int
 
 	wire   *wire
 	out    sharedWriter

@@ -11,7 +11,6 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 )
 
@@ -54,6 +53,7 @@ type Endpoint struct {
 	room            room
 
 	unwelcome atomic.Pointer[func(causal.MemberID) bool]
+	level     atomic.Pointer[Level]
 }
 
 // SetUnwelcome says whose calls will bring no link. They are left out of Traffic.Lasting as soon as the caller has named itself.
@@ -122,24 +122,27 @@ func (e *Endpoint) secure(ctx context.Context, w *wire, side func(net.Conn, *tls
 			overtime(ctx)
 		}
 	})
-	config = config.Clone()
-	config.NextProtos, config.DynamicRecordSizingDisabled = append([]string{Protocol(format.Current)}, config.NextProtos...), true
+	config, level := config.Clone(), e.currentLevel()
+	config.NextProtos, config.DynamicRecordSizingDisabled = append(level.offers(), config.NextProtos...), true
 	secured := side(w, config)
 	var peer causal.MemberID
 	err := secured.HandshakeContext(ctx)
 	if err == nil {
 		peer, err = identity.PeerID(secured.ConnectionState())
 	}
-	if err == nil && secured.ConnectionState().NegotiatedProtocol != Protocol(format.Current) || refusedProtocol(err) {
+	var link int
+	if err == nil {
+		w.secure(peer) // first, since a raise may close it from then on
+		link, err = e.admit(ctx, level, w, peer, secured.ConnectionState().NegotiatedProtocol)
+	} else if refusedProtocol(err) {
 		err = ErrOtherProtocol
 	}
 	if err != nil {
 		_ = w.Close()
 		return nil, err
 	}
-	w.secure(peer)
 	conn := newConn(peer, w, &e.room, secured)
-	conn.newSpill = e.NewSpill
+	conn.Link, conn.newSpill = link, e.NewSpill
 	conn.PeerName = secured.ConnectionState().PeerCertificates[0].Subject.CommonName
 	return conn, nil
 }

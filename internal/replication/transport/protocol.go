@@ -11,13 +11,13 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// ErrOtherProtocol says that a peer's release has another format than this one.
+// ErrOtherProtocol says that a peer's release has no link number in common with this member.
 var ErrOtherProtocol = errors.New("the peer's release is too far from this one")
 
 const protocolPrefix = "depot-ledger/"
 
-// Protocol returns the name of a format in the TLS handshake.
-func Protocol(format int) string { return protocolPrefix + strconv.Itoa(format) }
+// Protocol returns the name of a link number in the TLS handshake.
+func Protocol(link int) string { return protocolPrefix + strconv.Itoa(link) }
 
 // A caller also offers its own ID as a protocol, which no peer chooses. That is in the first packet of its
 // hello, long before its certificate. Nothing proves it, so it only ever makes the caller's bytes count for less.

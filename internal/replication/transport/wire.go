@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 )
 
 // writePatience is how many timeouts a write may take. A peer that is only slow
@@ -76,6 +77,9 @@ type wire struct {
 	// unwelcome is set while a caller may yet name itself, and hello has its bytes so far.
 	unwelcome *func(causal.MemberID) bool
 	hello     []byte
+	// lower and forgetRaise are set on a connection of the lower link number (level.go).
+	lower       *format.InUse
+	forgetRaise atomic.Pointer[func() bool]
 	// answerTimeout takes the place of timeout during the handshake.
 	answerTimeout time.Duration
 	// overtaken is nil while this end cannot knock. See call.overtaken.
@@ -197,6 +201,9 @@ func (w *wire) secure(peer causal.MemberID) {
 }
 
 func (w *wire) Write(p []byte) (int, error) {
+	if w.outdated() {
+		return 0, errRaised
+	}
 	if w.hurriesFirstByte {
 		w.hurriesFirstByte = false
 		if _, err := w.write(p[:1]); err != nil {
@@ -255,6 +262,9 @@ func (w *wire) discount() {
 func (w *wire) Close() error {
 	if w.closed.Swap(true) {
 		return net.ErrClosed
+	}
+	if forget := w.forgetRaise.Load(); forget != nil {
+		(*forget)()
 	}
 	if time.Since(w.opened) < w.timeout/2 {
 		w.discount()
