@@ -31,6 +31,7 @@ type recordCmd struct {
 	Hands      int    `default:"3" help:"How many faults may be under way at once."`
 	Rate       int    `default:"500" help:"Pieces of work a second. Each is one to six calls."`
 	Binary     string `type:"existingfile" help:"The depot program. By default it is built from this module."`
+	From       string `type:"existingfile" help:"The program of release 3.0. The run then begins with a rolling upgrade from that."`
 	Out        string `type:"path" help:"A folder for the record and the logs. By default it is a new one, which is kept if the run fails."`
 	// Bulk reaches the code that only a busy member runs, such as reading on a beat. It is off since it takes six cores at 24,000. Turn it on
 	// after a change to links, the log or compaction. See journal/check-of-the-speed-work.md.
@@ -71,6 +72,8 @@ func (c recordCmd) Run(ctx context.Context, out io.Writer) error {
 		return errors.New("--bulk must be 0, or from 1,000 to 1,000,000")
 	case c.Uncallable < 0 || c.Uncallable >= c.Members:
 		return errors.New("--uncallable must leave a member that can be called")
+	case c.From != "" && (c.Members < fault.UpgradeMembers || c.Edges < fault.UpgradeEdges):
+		return fmt.Errorf("--from needs at least %d members and %d edges", fault.UpgradeMembers, fault.UpgradeEdges)
 	case c.Work != "":
 		return c.record(faults, out)
 	default:
@@ -104,7 +107,7 @@ func (c recordCmd) enclose(ctx context.Context, faults fault.Set, out io.Writer)
 
 func (c recordCmd) record(faults fault.Set, out io.Writer) (err error) {
 	run := recorder.Options{
-		Binary: c.Binary, Work: c.Work, Out: c.Out, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), Faults: faults, Keep: c.Keep,
+		Binary: c.Binary, From: c.From, Work: c.Work, Out: c.Out, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), Faults: faults, Keep: c.Keep,
 		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Uncallable: c.Uncallable, Edges: c.Edges,
 		Hands: c.Hands, Rate: c.Rate, Bulk: c.Bulk, Progress: io.Discard,
 	}

@@ -11,6 +11,9 @@ import (
 // The commits of the earlier releases.
 const Release10, Release11 = "12efe16", "884e4637"
 
+// Release30 is the commit of the release that this one runs beside.
+const Release30 = "4a5f14a4"
+
 // BuildRelease compiles the depot program of a commit into dir, and returns its path. It must run inside the repository.
 func BuildRelease(ctx context.Context, dir, commit string) (string, error) {
 	source, program := filepath.Join(dir, "source-"+commit), filepath.Join(dir, "depot-"+commit)

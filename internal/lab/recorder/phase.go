@@ -67,14 +67,19 @@ func (r *run) workers() (all []worker) {
 	return all
 }
 
-// phase runs the clients and the hands.
-func (r *run) phase(ph *fault.Phase) {
+// inflict makes one phase's random faults.
+func (r *run) inflict(ph *fault.Phase) {
+	r.faults.Inflict(ph, r.opt.Seed, r.opt.Hands, time.Now().Add(r.opt.Phase))
+}
+
+// phase runs the clients until inflict has healed its faults.
+func (r *run) phase(inflict func()) {
 	workers := r.workers()
 	gap := float64(time.Second) * float64(clientsPerMember*len(r.c.Members())) / float64(r.opt.Rate)
 	var healed atomic.Bool
 	go func() {
 		defer healed.Store(true)
-		r.faults.Inflict(ph, r.opt.Seed, r.opt.Hands, time.Now().Add(r.opt.Phase))
+		inflict()
 	}()
 	if r.opt.expires() {
 		go r.noteExpiries(healed.Load)

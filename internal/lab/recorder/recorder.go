@@ -3,6 +3,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 // Options describe a run.
 type Options struct {
 	Binary     string // the depot program
+	From       string // if set, the program of the release before, from which the run upgrades to Binary
 	Work       string // an empty folder for the members' disks
 	Out        string // a folder for the record and the members' logs
 	Seed       uint64
@@ -84,12 +86,16 @@ func Make(opt Options) ([]*record.Entry, error) {
 	rng := rand.New(rand.NewPCG(opt.Seed, 0))
 	r := begin(&opt, rng)
 	ok := r.survey(new(fault.Phase))
+	first := 1
+	if opt.From != "" && ok {
+		first, ok = r.upgrade()
+	}
 	// A slow survey must not leave a brief run with only its first phase's faults.
-	phasesMin := min(2, int(opt.Duration/max(opt.Phase, 1)))
-	for began, n := time.Now(), 1; ok && (n <= phasesMin || time.Since(began) < opt.Duration); n++ {
+	phasesMin := first - 1 + min(2, int(opt.Duration/max(opt.Phase, 1)))
+	for began, n := time.Now(), first; ok && (n <= phasesMin || time.Since(began) < opt.Duration); n++ {
 		ph := &fault.Phase{Number: n}
 		ph.Spare.Store(int64(1 + rng.IntN(len(r.c.Staying())-2)))
-		r.phase(ph)
+		r.phase(func() { r.inflict(ph) })
 		r.everDestroyed = r.everDestroyed || ph.Destroyed.Load()
 		// A second survey follows a quiet spell, in which the members trim.
 		if ok = r.survey(ph); ok && (rng.IntN(3) > 0 || opt.Faults.Has("strand")) {
@@ -106,13 +112,16 @@ func Make(opt Options) ([]*record.Entry, error) {
 // begin draws the settings, and founds and fills a cluster.
 func begin(opt *Options, rng *rand.Rand) *run {
 	config := rig.Config{
-		Binary: opt.Binary, Work: opt.Work, Out: opt.Out,
+		Binary: cmp.Or(opt.From, opt.Binary), Work: opt.Work, Out: opt.Out,
 		Founders: opt.Members, Uncallable: opt.Uncallable, Disk: opt.Faults.Disk(), Progress: opt.Progress, OneCore: opt.Bulk > 0,
 	}
 	config.Delay = []time.Duration{0, 2 * time.Millisecond, 15 * time.Millisecond}[rng.IntN(3)]
 	logLimit, memory := []string{"16KiB", "128KiB", "4MiB"}[rng.IntN(3)], []string{"16MiB", "128MiB"}[rng.IntN(2)]
 	if opt.Faults.Has("shortdisk") || opt.Faults.Has("dictionary") { // or the log would make good the damage
 		logLimit = "16KiB"
+	}
+	if opt.From != "" {
+		logLimit = fault.UpgradeLogLimit
 	}
 	config.Flags = []string{"--gossip-interval", rig.Round.String(), "--memory", memory}
 	if opt.Edges > 0 && rng.IntN(2) == 0 { // so that edges resume, as well as compare

@@ -69,21 +69,32 @@ func (c *Cluster) Open(ctx context.Context, p *Process, method, path string, bod
 
 // Status is the part of /v1/status that is used.
 type Status struct {
-	State        string
-	ClockDigest  string  `json:"clock_digest"`
-	Rounds       int     `json:"gossip_rounds"`
-	Received     int     `json:"peer_bytes_received"`
-	Edits        int     `json:"edits_total"`
-	Unsent       int     `json:"unsent_edits"`
-	Tombstones   int     `json:"tombstones"`
-	FullResyncs  int     `json:"full_resyncs"`
-	ConflictsLag float64 `json:"conflicts_lag_seconds"`
+	State  string
+	Format struct {
+		InUse int `json:"in_use"`
+	}
+	Repair       Repair
+	CatchUp      struct{ Kind string } `json:"catch_up"`
+	ClockDigest  string                `json:"clock_digest"`
+	Rounds       int                   `json:"gossip_rounds"`
+	Received     int                   `json:"peer_bytes_received"`
+	Edits        int                   `json:"edits_total"`
+	Unsent       int                   `json:"unsent_edits"`
+	Tombstones   int                   `json:"tombstones"`
+	FullResyncs  int                   `json:"full_resyncs"`
+	ConflictsLag float64               `json:"conflicts_lag_seconds"`
 	Expired      []string
 	WaitingFor   []string `json:"waiting_for"`
-	Damage       struct{ Ranges int }
+	Damage       struct{ Found, Ranges int }
 	Scrub        struct{ Running bool }
 	Conditions   []struct{ Code, Problem string }
 	Edge         EdgeStatus
+}
+
+// Repair counts the gaps that a member has filled since its start.
+type Repair struct {
+	Replays     int
+	StateDeltas int `json:"state_deltas"`
 }
 
 // Says reports whether the status has a condition.

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -54,6 +55,7 @@ type Member struct {
 	Idle       atomic.Bool // its clients are told to stay away
 	Uncallable bool        // it can only call out
 	Joined     bool
+	Program    string // that it runs from its next start, if that is not the cluster's Binary
 
 	Prefixes []string // that it holds, if it is an edge
 	token    string   // for an edge's API
@@ -83,7 +85,7 @@ func (c *Cluster) Start(m *Member) {
 	if m.IsEdge() {
 		args = m.edgeCommand()
 	}
-	cmd := exec.Command(c.Binary, append(args, "--dir", m.Dir(), "--listen", listen)...)
+	cmd := exec.Command(cmp.Or(m.Program, c.Binary), append(args, "--dir", m.Dir(), "--listen", listen)...)
 	if c.OneCore {
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}

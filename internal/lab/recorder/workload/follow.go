@@ -160,7 +160,7 @@ func (f *Follower) drain() bool {
 			f.since = f.c.Record.Now()
 		}
 		for _, change := range page.Changes {
-			if strings.HasPrefix(change.Key, BulkPrefix) {
+			if strings.HasPrefix(change.Key, BulkPrefix) || strings.HasPrefix(change.Key, fillerPrefix) {
 				continue
 			}
 			if value, ok := change.Value.(string); ok {

@@ -29,6 +29,7 @@ type Load struct {
 	authors   map[*rig.Member][]author // by edge, and those of all members under nil
 	extremes  atomic.Int64             // writes with $max or $min
 	lastBatch atomic.Pointer[[]record.Op]
+	fillers   atomic.Int64
 	streams   atomic.Int64
 	writes    atomic.Int64
 	sessions  atomic.Int64
