@@ -9,6 +9,7 @@ import (
 // Status is what a replica says about itself. Counts of rounds, bytes, edits
 // and repairs are since its last start, except EditsTotal.
 type Status struct {
+	Cluster       string  `json:"cluster"` // drawn at random when it was founded. It is empty from release 3.0
 	Name          string  `json:"name"`
 	State         string  `json:"state"` // "ready", "syncing" or "removed"
 	Version       string  `json:"version"`

@@ -225,6 +225,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [An import remembers the lines that it has saved](import-progress.md) | 2027-01-10 | In force |
 | [Refuse where Go's `UpdateDoc` guessed, and edit by path](update-without-guesses.md) | 2027-01-10 | In force |
 | [Intersect the concurrent versions of a role, and write a delete as a version](roles.md) | 2027-01-08 | In force |
 | [Keep all of a tablet's state in IndexedDB, and stage comparisons in place](tablet.md) | 2027-01-08 | In force |

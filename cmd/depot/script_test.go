@@ -51,6 +51,7 @@ func runScripts(t *testing.T, dir string, variables ...string) {
 			env.Values[stageKey{}] = &stage{}
 			env.Vars = append(env.Vars, variables...)
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			env.Setenv("XDG_CACHE_HOME", filepath.Join(env.WorkDir, ".cache"))
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){

@@ -90,6 +90,7 @@ func (o Options) logger() *slog.Logger { return cmp.Or(o.Logger, slog.Default())
 
 // A server is the API of one backend, and what all its calls share.
 type server struct {
+	cluster string
 	backend Backend
 	node    Node // nil unless the backend is a member; see route.servedAnywhere
 	signer  *signed.Signer
@@ -141,6 +142,7 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 	l := limitsFor(opts.Memory)
 	s := &server{
 		backend:   backend,
+		cluster:   id.Cluster(),
 		signer:    id.Signer(),
 		tokens:    id.Tokens(),
 		roles:     declared.NewView(declared.Roles, role.NewTable),

@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -24,7 +25,12 @@ func (c *call) status() error {
 		}
 	}
 	document := c.backend.StatusDocument()
-	if status, isEdge := document.(edge.Status); isEdge { // its prefixes can name keys
+	switch status := document.(type) {
+	case node.Status:
+		status.Cluster = c.cluster
+		document = status
+	case edge.Status: // its prefixes can name keys
+		status.Cluster = c.cluster
 		status.Edge.Prefixes = append([]string{}, c.access.Keys(token.Read).Meet(status.Edge.Prefixes)...)
 		document = status
 	}

@@ -26,6 +26,7 @@ type SiblingLimits struct {
 
 // Status is a node's account of itself. Counts are since this start.
 type Status struct {
+	Cluster       string       `json:"cluster"` // only the API's answer has it
 	Name          string       `json:"name"`
 	State         string       `json:"state"`
 	Version       string       `json:"version"`

@@ -39,6 +39,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ancestors1: A full line of ancestors forgot the latest values](bug-ancestors1-full-lines.md) | 2027-01-05 | Fixed |
 | [Ancestors10: Longer lines had good batches refused while any member was away](bug-ancestors10-lines-too-long.md) | 2027-01-06 | Fixed |
 | [Ancestors11: A batch is refused as too large at a depot that lacks what its reads saw](bug-ancestors11-long-line-from-a-read.md) | 2027-01-06 | Fixed |
+| [Again1: An import that was run again brought back a deleted record](bug-again1-a-second-import-revived-a-record.md) | 2027-01-10 | Fixed |
 | [Ancestors12: A removed field showed in conflict with a patch that had seen it removed](bug-ancestors12-removal-not-awaited.md) | 2027-01-06 | Fixed |
 | [Ancestors13: A context forgot a delete once the key had been made again](bug-ancestors13-line-lacks-tombstones.md) | 2027-01-06 | Fixed |
 | [Ancestors2: A write left a value that its context had named](bug-ancestors2-inherited-too-much.md) | 2027-01-05 | Fixed |
@@ -623,6 +624,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Promise4: A document that crossed the limit of entries was missed or repeated](bug-promise4-limit-of-entries-between-pages.md) | 2027-01-09 | Fixed |
 | [Promise5: A document is ordered by a value that does not match](bug-promise5-ordered-by-a-value-that-does-not-match.md) | 2027-01-09 | Fixed |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
+| [Public18: A CSV with semicolons and decimal points was refused](bug-public18-semicolons-and-decimal-points.md) | 2027-01-10 | Fixed |
 | [Public1: Behind the guide's nginx, a backup was cut after 1 GiB](bug-public1-a-large-backup-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public10: A clock that was reset revived expired tokens](bug-public10-reset-clock-revives-tokens.md) | 2027-01-09 | Fixed |
 | [Public11: A stuck write had no age once the clock was set back](bug-public11-stuck-write-has-no-age.md) | 2027-01-09 | Fixed |

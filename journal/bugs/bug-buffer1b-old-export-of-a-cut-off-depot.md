@@ -12,3 +12,6 @@ An import could refuse all numbers until it had heard from every member and edge
 **What failed.** A trial refused every number that names no increments, until a flag said that it includes no site's unsent ones. This bug's test then passed, and 21 of the importer's 48 failed, since plain JSON and CSV files have numbers. Every such import would carry the flag by habit, and the count would be doubled as before. It was not kept.
 
 **Test.** `TestAnOldExportOfACutOffDepotDoublesNoCounter` is expected to fail.
+
+**An idea that is left.** The doubling is silent only if the field had no value at the importing site. If it had one, the import already makes a conflict. So an origin that increments a field with no value could also write a base of 0. Equal bases do not conflict, and an imported 10 would: the field would show 10 and 20, for a person to settle.
+That needs the new level, and changes R22, since such an increment would make a version. It also turns every first `set` that races a first increment into a conflict. It has not been modelled.

@@ -171,7 +171,9 @@ func (f facts) contradicts(other facts) bool {
 // are no conflict, so it does no harm if an interrupted run writes a line as well.
 func (im *importer) importDocuments(ctx context.Context, chunk []line) error {
 	p := im.newPatcher(map[string]bool{}, 0)
-	if im.wasEmpty && im.opts.Key != nil { // and no other line has any of these keys
+	if repeatsAny(chunk) {
+		return p.merge(ctx, chunk)
+	} else if im.wasEmpty && im.opts.Key != nil { // and no other line has any of these keys
 		return p.write(ctx, chunk, nil)
 	}
 	// Each patch is conditional, so a wrong guess costs only a second plan.
@@ -200,6 +202,10 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 		}
 	})
 	if err != nil {
+		return err
+	}
+	chunk, deleted := splitDeleted(chunk, func(key string) bool { return held[key] == nil })
+	if err := im.leaveDeleted(deleted); err != nil {
 		return err
 	}
 	lines := map[string]int{}
@@ -233,7 +239,10 @@ func (p *patcher) merge(ctx context.Context, chunk []line) error {
 			lacking = append(lacking, l)
 		}
 	}
-	if im.waiting != nil {
+	existed := slices.DeleteFunc(slices.Clone(chunk), func(l line) bool { return held[l.key] == nil })
+	if err := im.noteFound(existed); err != nil {
+		return err
+	} else if im.waiting != nil {
 		im.waiting.note(present) // a line is written whole, so a crew has edited a document that has only part of one
 		im.waiting.noteWritten(lacking)
 	}

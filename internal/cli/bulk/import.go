@@ -25,17 +25,22 @@ type Options struct {
 	// Without it, the input's value joins any other as a sibling.
 	// The flag in cli/records/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
+	// Progress, unless nil, keeps a record from coming back if it was deleted after an earlier run saved it.
+	Progress *Progress
+	// RestoreDeleted brings such records back.
+	RestoreDeleted bool
 	// BehindFor is how long to wait for a replica that is behind, or lacks increments. The import then stops with [ErrBehind] or [ErrLacksIncrements].
 	BehindFor time.Duration
 	// AllowBehind imports there all the same.
 	AllowBehind bool
 
 	// Key makes a document of each row of a CSV, or of each JSON object. If it is nil, the input has the form of an export.
-	Key         *KeyTemplate
-	Delimiter   rune     // between a CSV's cells. If it is set, the input is a CSV however it begins
-	Numbers     []string // the CSV's columns that hold numbers
-	KeepTotals  bool     // a row of the CSV that looks like its totals is a record
-	KeepHeaders bool     // and so is one that looks like another file's header
+	Key          *KeyTemplate
+	Delimiter    rune     // between a CSV's cells. If it is set, the input is a CSV however it begins
+	Numbers      []string // the CSV's columns that hold numbers
+	DecimalPoint bool     // a point in those marks decimals, though semicolons are between the cells
+	KeepTotals   bool     // a row of the CSV that looks like its totals is a record
+	KeepHeaders  bool     // and so is one that looks like another file's header
 
 	// Rejects, unless nil, receives each record that cannot be imported, and that is then no error.
 	Rejects io.Writer
@@ -52,6 +57,7 @@ type Tally struct {
 	Conflicts int64  `json:"conflicts"`                     // keys that were given a sibling of a value they already had
 	Counters  int64  `json:"counters"`                      // counters that were left alone, though the input has another count
 	Extremes  int64  `json:"extremes,omitempty"`            // likewise, fields that have a $max or $min
+	Deleted   int64  `json:"deleted,omitempty"`             // of the skipped, those whose keys were deleted after an earlier run
 	Rejected  int64  `json:"rejected"`                      // records that went to Options.Rejects
 	Nulls     int64  `json:"nulls"`                         // fields that were left out for being null, which a document cannot hold
 	FirstNull string `json:"-"`                             // the path and place of the first of them
@@ -96,6 +102,10 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	if err := im.awaitCurrent(ctx); err != nil {
 		return Tally{}, err
 	}
+	landed := func(f flight) (bool, error) { return im.landed(ctx, f) }
+	if err := opts.Progress.settle(opts.DryRun, landed); err != nil {
+		return Tally{}, err
+	}
 	im.refused.tell = opts.Refused
 	if opts.Rejects != nil {
 		im.rejects = newRejectsFile(opts.Rejects)
@@ -114,6 +124,7 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 		leave := inFlight.enter(bytesIn(chunk))
 		group.Go(func() error {
 			defer func(began time.Time) { leave(time.Since(began)) }(time.Now())
+			im.identify(chunk)
 			if err := im.importChunk(groupCtx, chunk); err != nil {
 				return fmt.Errorf("lines %d to %d: %w", chunk[0].place.Line, chunk[len(chunk)-1].place.Line, err)
 			}
@@ -156,6 +167,7 @@ func (im *importer) importWaiting(ctx context.Context) error {
 	return waiting.settle(func(lines []line, v verdict) (err error) {
 		switch v {
 		case fromThisRun:
+			im.identify(lines)
 			return im.importChunk(ctx, lines)
 		case fromEither:
 			for _, l := range lines {
@@ -201,8 +213,12 @@ func (im *importer) importValues(ctx context.Context, chunk []line) (err error) 
 		im.waiting.note(chunk)
 	}
 	p := plan{lacking: chunk}
-	if !im.wasEmpty {
+	if !im.wasEmpty || repeatsAny(chunk) {
 		p, err = im.plan(ctx, chunk, false)
+	} else {
+		for i := range chunk {
+			chunk[i].makesKey = i == 0 || chunk[i].key != chunk[i-1].key
+		}
 	}
 	if err == nil && len(p.lacking) > 0 && len(p.lacking) < len(chunk) {
 		p, err = im.plan(ctx, chunk, false)
@@ -221,7 +237,10 @@ func (im *importer) carryOut(ctx context.Context, p plan, chunk []line, lines, t
 			return err
 		}
 	}
-	im.add(Tally{Skipped: int64(lines - len(p.lacking) - len(p.waiting)), Conflicts: p.conflicts})
+	if err := errors.Join(im.noteFound(p.found), im.leaveDeleted(p.deleted)); err != nil {
+		return err
+	}
+	im.add(Tally{Skipped: int64(lines - len(p.lacking) - len(p.waiting) - len(p.deleted)), Conflicts: p.conflicts})
 	upset := false // a crew has written one of the keys, so no later batch can go by this plan
 	return im.writeAll(batches(p.lacking), func(batch []line) (err error) {
 		if !upset {
@@ -276,7 +295,7 @@ func (im *importer) write(ctx context.Context, chunk, batch []line, turn int) er
 	if err != nil {
 		return err
 	} else if !taken {
-		_, err := im.depot.Batch(ctx, puts(batch), name, client.FirstAttempt())
+		err := im.sendBatch(ctx, batch, puts(batch), name, client.FirstAttempt())
 		if !errors.Is(err, client.ErrIdempotencyMismatch) { // or an earlier run's has just landed, with other conditions
 			return err
 		}
@@ -296,6 +315,7 @@ func (im *importer) planAgain(ctx context.Context, chunk, batch []line, turn int
 	}
 	elsewhere := func(l line) bool { return !places[l.place] }
 	p.lacking, p.waiting, p.conflicts = slices.DeleteFunc(p.lacking, elsewhere), slices.DeleteFunc(p.waiting, elsewhere), 0
+	p.deleted = slices.DeleteFunc(p.deleted, elsewhere)
 	return cmp.Or(im.carryOut(ctx, p, chunk, len(batch), turn), errCounted)
 }
 
@@ -334,6 +354,7 @@ func (im *importer) add(t Tally) {
 	im.tally.Conflicts += t.Conflicts
 	im.tally.Counters += t.Counters
 	im.tally.Extremes += t.Extremes
+	im.tally.Deleted += t.Deleted
 	im.tally.Rejected += t.Rejected
 }
 

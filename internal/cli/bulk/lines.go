@@ -37,6 +37,11 @@ type line struct {
 	contests bool
 	// ifAbsent says that a value may be written only while its key has none.
 	ifAbsent bool
+	id       lineID
+	// repeats says that an earlier run saved it, so it is not to make its key again.
+	repeats bool
+	// makesKey says that its key had nothing when it was planned.
+	makesKey bool
 	// fields are a document's. They are found only if it must be compared with the replica's.
 	fields facts
 }

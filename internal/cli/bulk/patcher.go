@@ -161,10 +161,10 @@ func (p *patcher) send(ctx context.Context, batch []line) error {
 		if e := p.of(op.Key); op.Context != "" {
 			ops[i] = op.IfMatch(e.etag)
 		} else { // a tag with no context would replace what it matched
-			ops[i] = op.IfAbsent()
+			ops[i], batch[i].makesKey = op.IfAbsent(), true
 		}
 	}
-	_, err := p.im.depot.Batch(ctx, ops)
+	err := p.im.sendBatch(ctx, batch, ops)
 	for _, l := range batch {
 		e := p.of(l.key)
 		if e.outdated = !invalid(err); err == nil {

@@ -48,6 +48,8 @@ func (h holdings) marks(key string) (marks []fingerprint) {
 type plan struct {
 	lacking   []line
 	conflicts int64
+	// found are there already, and deleted were once.
+	found, deleted []line
 	// waiting are lacking too, but their keys have some values already, which are the others.
 	waiting []line
 	others  holdings
@@ -66,9 +68,17 @@ func (im *importer) plan(ctx context.Context, chunk []line, again bool) (plan, e
 	for _, l := range chunk {
 		absent[l.key] = len(held[l.key]) == 0
 	}
-	lacking := slices.DeleteFunc(slices.Clone(chunk), held.take)
-	// What is left in held is not in the chunk.
 	p, contested := plan{others: others}, map[string]bool{}
+	chunk, p.deleted = splitDeleted(chunk, func(key string) bool { return absent[key] })
+	var lacking []line
+	for _, l := range chunk {
+		if held.take(l) {
+			p.found = append(p.found, l)
+		} else {
+			lacking = append(lacking, l)
+		}
+	}
+	// What is left in held is not in the chunk.
 	for _, l := range lacking {
 		other := len(held[l.key]) > 0
 		if (other || !again && len(others[l.key]) > 0) && im.waiting != nil {
@@ -77,6 +87,7 @@ func (im *importer) plan(ctx context.Context, chunk []line, again bool) (plan, e
 		} else if other {
 			contested[l.key] = true
 		}
+		l.makesKey = absent[l.key]
 		l.ifAbsent, absent[l.key] = im.opts.SkipExisting && absent[l.key], false // its siblings follow it
 		p.lacking = append(p.lacking, l)
 	}

@@ -160,7 +160,7 @@ func (p *patcher) chooseSeeds(ctx context.Context, lacking []line) (rest, seeds 
 		if i := slices.Index(refusals[:n], nil); i >= 0 && i < len(byKey[key]) {
 			seeds = append(seeds, byKey[key][i])
 		} else if i >= 0 {
-			seeds = append(seeds, line{key: key, value: choices[i].Doc.(json.RawMessage), isDoc: true})
+			seeds = append(seeds, line{key: key, value: choices[i].Doc.(json.RawMessage), isDoc: true, id: byKey[key][0].id})
 		} else {
 			for i, l := range byKey[key] {
 				err = cmp.Or(err, p.im.rejectRefused(l, refusals[i]))
@@ -176,9 +176,9 @@ func (p *patcher) chooseSeeds(ctx context.Context, lacking []line) (rest, seeds 
 // A line that is too large is left to be refused as any other is.
 func (p *patcher) writeSeeds(ctx context.Context, seeds []line) error {
 	for i := range seeds {
-		seeds[i].ifAbsent = true
+		seeds[i].ifAbsent, seeds[i].makesKey = true, true
 	}
-	switch _, err := p.im.depot.Batch(ctx, puts(seeds)); {
+	switch err := p.im.sendBatch(ctx, seeds, puts(seeds)); {
 	case err == nil:
 		for _, seed := range seeds {
 			p.of(seed.key).facts.merge(factsIn(seed.value))

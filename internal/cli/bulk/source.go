@@ -100,6 +100,7 @@ func (s *source) records(file io.Reader) (iter.Seq2[datafile.Record, error], err
 		return nil, err
 	case s.opts.Key != nil && (s.opts.Delimiter != 0 || !datafile.StartsAsJSON(text)):
 		csv := datafile.CSVOptions{Delimiter: s.opts.Delimiter, Required: s.opts.Key.fields, Numbers: s.opts.Numbers, KeepTotals: s.opts.KeepTotals, KeepHeaders: s.opts.KeepHeaders}
+		csv.DecimalPoint = s.opts.DecimalPoint
 		s.isCSV = true
 		return datafile.CSV(text, maxLineBytes, csv), nil
 	case len(s.opts.Numbers) > 0:

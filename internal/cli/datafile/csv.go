@@ -18,11 +18,12 @@ import (
 
 // CSVOptions say how to read a CSV.
 type CSVOptions struct {
-	Delimiter   rune     // a comma, if zero
-	Required    []string // columns that the header must have
-	Numbers     []string // columns whose cells are numbers, or lists of them with commas between. An empty cell is null
-	KeepTotals  bool     // takes a row that looks like a spreadsheet's totals for a record
-	KeepHeaders bool     // likewise, one that looks like another file's header
+	Delimiter    rune     // a comma, if zero
+	Required     []string // columns that the header must have
+	Numbers      []string // columns whose cells are numbers, or lists of them with commas between. An empty cell is null
+	DecimalPoint bool     // a point in a number marks decimals, whatever the delimiter
+	KeepTotals   bool     // takes a row that looks like a spreadsheet's totals for a record
+	KeepHeaders  bool     // likewise, one that looks like another file's header
 }
 
 // CSV yields each row as an object, whose names are in the first row. Cells are strings, as they are written.
@@ -60,6 +61,8 @@ type column struct {
 	quoted   []byte // the name in JSON
 	isNumber bool
 	required bool
+	// decimalPoint says that its points are known to mark decimals, and not thousands.
+	decimalPoint bool
 }
 
 // row returns the next row that is not blank.
@@ -188,7 +191,10 @@ func (r *csvReader) nameColumns(names []string, opts CSVOptions) error {
 			return fmt.Errorf("the header has a duplicate: columns %d and %d are both called %.100q", numbered[name], i+1, name)
 		}
 		quoted, _ := jsontext.AppendQuote(nil, name) // it is UTF-8
-		r.columns = append(r.columns, column{name, quoted, slices.Contains(opts.Numbers, name), slices.Contains(opts.Required, name)})
+		r.columns = append(r.columns, column{
+			name: name, quoted: quoted, decimalPoint: opts.DecimalPoint || r.rows.Comma != ';',
+			isNumber: slices.Contains(opts.Numbers, name), required: slices.Contains(opts.Required, name),
+		})
 		numbered[name], r.names[strings.ToLower(name)] = i+1, true
 	}
 	for _, name := range slices.Concat(opts.Required, opts.Numbers) {
@@ -253,7 +259,7 @@ func (r *csvReader) objectOf(cells []string) (_ []byte, err error) {
 		object = append(append(object, c.quoted...), ':')
 		if !c.isNumber {
 			object, _ = jsontext.AppendQuote(object, cells[i]) // it is UTF-8
-		} else if object, err = r.appendNumber(object, strings.TrimSpace(cells[i])); err != nil {
+		} else if object, err = r.columns[i].appendNumber(object, strings.TrimSpace(cells[i])); err != nil {
 			return nil, fmt.Errorf("the column %q has %.100q, %w", c.name, cells[i], err)
 		}
 	}
@@ -329,14 +335,15 @@ var (
 	pointOfThousands = regexp.MustCompile(`^-?[1-9]\d{0,2}\.\d{3}$`)
 )
 
-func (r *csvReader) appendNumber(object []byte, cell string) ([]byte, error) {
+func (c *column) appendNumber(object []byte, cell string) ([]byte, error) {
 	switch {
 	case cell == "":
 		return append(object, "null"...), nil
 	case !plainNumber.MatchString(cell):
 		return nil, errors.New("which is not a number such as -1234.5, with no comma, unit or leading zero")
-	case r.rows.Comma == ';' && pointOfThousands.MatchString(cell):
-		return nil, errors.New("whose point may mark thousands: leave it out if so, or else add a 0 at the end")
+	case !c.decimalPoint && pointOfThousands.MatchString(cell):
+		return nil, errors.New("whose point may mark thousands: leave it out if so, or else give --decimal-point")
 	}
+	c.decimalPoint = c.decimalPoint || strings.Contains(cell, ".") // a column has one kind of point
 	return append(object, cell...), nil
 }

@@ -136,8 +136,9 @@ func TestCSVIsReadExactlyOrItsFaultIsNamed(t *testing.T) {
 		{"id,n\n", 0, nil},
 		{"\r\nid, n,\r\n007, 1.50 ,\r\n,,\r\n\r\n\"a,\"\"b\"\"\r\nc\",,\r\n x ,-2e3,", 0,
 			[]string{`line 3: {"id":"007","n":1.50}`, `line 6: {"id":"a,\"b\"\r\nc","n":null}`, `line 8: {"id":" x ","n":-2e3}`}},
-		{"id;n\na,b;1.25\nc;1,5\nd;1.250\n", ';',
-			[]string{`line 2: {"id":"a,b","n":1.25}`, `line 3: bad <c;1,5>: the column "n" has "1,5"`, `line 4: bad <d;1.250>: the column "n" has "1.250", whose point`}},
+		{"id;n\nd;1.250\nc;1,5\na,b;1.25\ne;1.250\n", ';',
+			[]string{`line 2: bad <d;1.250>: the column "n" has "1.250", whose point`, `line 3: bad <c;1,5>: the column "n" has "1,5"`,
+				`line 4: {"id":"a,b","n":1.25}`, `line 5: {"id":"e","n":1.250}`}},
 		{"id,n\na\nb,1,2\nc,007\n5\" pipe,1\nZo\xeb,1\n\ufeffid,n\nz,1", 0, []string{
 			"line 2: bad <a>: the header has 2 columns, and this row has 1", "line 3: bad <b,1,2>: the header has 2 columns, and this row has 3",
 			"line 4: bad <c,007>: the column", `line 5: bad <5" pipe,1>: bare "`, "line 6: bad <Zo\xeb,1>: it is not UTF-8",

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -24,17 +26,21 @@ const importPatience = 2 * time.Minute
 
 // ImportCmd is depot import.
 type ImportCmd struct {
-	File        string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
-	Key         *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
-	Number      []string          `sep:"none" placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
-	Delimiter   delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
-	KeepTotals  bool              `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
-	KeepHeaders bool              `help:"Import a CSV's row that has only some of its header's names, which otherwise stops the import."`
-	Rejects     string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
-	DryRun      bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
+	File         string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
+	Key          *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
+	Number       []string          `sep:"none" placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
+	Delimiter    delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
+	DecimalPoint bool              `help:"Read a number such as 1.250 as a decimal, though semicolons are between the cells."`
+	KeepTotals   bool              `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
+	KeepHeaders  bool              `help:"Import a CSV's row that has only some of its header's names, which otherwise stops the import."`
+	Rejects      string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
+	DryRun       bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value already."`
+	// RestoreDeleted lets a file undo deletes a second time. It is off since running an interrupted import again would
+	// undo crews' deletes. Turn it on to restore records. See journal/import-progress.md.
+	RestoreDeleted bool `help:"Bring back records that were deleted after an earlier import of this file saved them."`
 	// AllowBehind lets a depot that is cut off load new records. It is off since counts that exist elsewhere would be doubled.
 	// See journal/bugs/bug-lead5-import-at-a-member-that-is-behind.md.
 	AllowBehind bool `help:"Import at a site that is cut off, is catching up, or lacks the file's increments. Give it only for records that no other depot has."`
@@ -70,19 +76,20 @@ func (*ImportCmd) Help() string {
 func (c *ImportCmd) Validate() error {
 	if c.Parallel < 1 || c.Parallel > 64 {
 		return errors.New("--parallel must be from 1 to 64")
-	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0 || c.KeepTotals || c.KeepHeaders) {
-		return errors.New("--number, --delimiter, --keep-totals and --keep-headers are for a CSV, which needs --key")
+	} else if c.Key == nil && (len(c.Number) > 0 || c.Delimiter != 0 || c.DecimalPoint || c.KeepTotals || c.KeepHeaders) {
+		return errors.New("--number, --delimiter, --decimal-point, --keep-totals and --keep-headers are for a CSV, which needs --key")
 	}
 	return nil
 }
 
 func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
-	if _, err := depot.Status(ctx); err != nil { // A wrong address deserves no patience.
+	status, err := depot.Status(ctx) // A wrong address deserves no patience.
+	if err != nil {
 		return err
 	}
 	behindFor := c.RetryFor
 	c.RetryFor = max(c.RetryFor, importPatience)
-	depot, err := c.ConnectTo(c.URL)
+	depot, err = c.ConnectTo(c.URL)
 	if err != nil {
 		return err
 	}
@@ -93,6 +100,10 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 	defer in.Close()
 	if terminal.IsFile(in, c.Rejects) || c.File == terminal.StandardStream && terminal.IsFile(t.In, c.Rejects) {
 		return exit.Fail(exit.Usage, "another name for --rejects", "%s is the file that is being imported", c.Rejects)
+	}
+	progress, err := c.openProgress(status.Cluster)
+	if err != nil {
+		t.Notef("this import cannot record its progress, so a second run would bring back what is deleted meanwhile: %v", err)
 	}
 	var tally bulk.Tally
 	err = c.withRejects(t, func(rejects io.Writer) (err error) {
@@ -108,10 +119,12 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
 			Parallel: c.Parallel, BehindFor: behindFor, AllowBehind: c.AllowBehind,
 			SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
+			Progress: progress, RestoreDeleted: c.RestoreDeleted, DecimalPoint: c.DecimalPoint,
 			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals, KeepHeaders: c.KeepHeaders,
 		})
 		return err
 	})
+	err = errors.Join(err, progress.Close())
 	c.noteOmissions(t, tally)
 	stopped := "import stopped after saving " + display.Count(tally.Imported, "value")
 	if c.DryRun {
@@ -142,6 +155,17 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 	return c.print(t, tally)
 }
 
+// openProgress opens what the user's earlier imports of this file into a cluster have recorded.
+func (c *ImportCmd) openProgress(cluster string) (*bulk.Progress, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return nil, err
+	} else if cluster == "" {
+		return nil, errors.New("the site runs release 3.0, which does not name its cluster")
+	}
+	return bulk.OpenProgress(filepath.Join(cache, "depot-ledger", "imports"), cluster, c.File)
+}
+
 // withRejects keeps the file of rejects even if the import stops, since that has gone past those records.
 func (c *ImportCmd) withRejects(t *terminal.Terminal, run func(rejects io.Writer) error) error {
 	if c.Rejects == "" {
@@ -160,6 +184,10 @@ func (c *ImportCmd) withRejects(t *terminal.Terminal, run func(rejects io.Writer
 func (c *ImportCmd) noteOmissions(t *terminal.Terminal, tally bulk.Tally) {
 	if tally.Rejected > 0 {
 		t.Notef("rejected %s: see %s", display.Count(tally.Rejected, "record"), c.Rejects)
+	}
+	if tally.Deleted > 0 {
+		t.Notef("left out %s that an earlier import saved, and that somebody has deleted since: see --restore-deleted",
+			display.Count(tally.Deleted, "value"))
 	}
 	if tally.Nulls > 0 {
 		t.Notef("left out %s, since a document holds no null and no empty number. The first is %s",

@@ -1,0 +1,32 @@
+# An import remembers the lines that it has saved
+
+2027-01-10. In force.
+
+## The problem
+
+The guide says to run an interrupted import again. That brought back each record that a crew had deleted meanwhile, and exited with 0 ([Again1](bugs/bug-again1-a-second-import-revived-a-record.md)). Once a delete is trimmed, the cluster cannot tell such a key from one that was never written. So only the import can know.
+
+## The options
+
+None but the last was built.
+
+| what is kept | why not |
+| --- | --- |
+| A line number | The usual second run follows a repair of the file, which moves its lines. Chunks also finish out of order. |
+| A hash of each chunk | One repaired line shifts every later chunk. |
+| Idempotency keys, which batches have already | They last ten minutes. |
+| A record in the cluster | It would serve a second machine, and follow a restore. But it needs a reserved space with its own rights, expiry and path through edges, and would go to all 600 disks: 320 MB for 40 million lines. |
+| **A hash of each line's key and value, in the user's cache folder** | It serves only that user on that machine. |
+
+## How it works
+
+The progress is named by the cluster and the file's name, so standard input has one too. The status now names the cluster, since a cluster that is founded again at one address must start afresh.
+
+A line that an earlier run saved or found may not make its key again. The lookup that a run makes anyway shows that, so a second run costs no more calls.
+A batch's outcome may be unknown when a run ends. So each has a file while it is in flight, with the keys that it makes. A batch is atomic, and the next run takes it to have landed if any of those exists.
+
+With `--skip-existing` such lines are counted, since that flag already respects crews' edits. Without it the user may be restoring records, so they are reported, and the exit code is 1. `--restore-deleted` writes them.
+
+## What is left
+
+A second run from another machine or a new container has no progress, and nor has one whose cache folder cannot be written, which says so. If every key of a batch in flight is deleted before the second run, that batch comes back.
