@@ -142,3 +142,30 @@ func TestTheDemoTakesAnyTokenThatItsDepotsDo(t *testing.T) {
 	b.press("Cut leeds's link")
 	b.see(".tour", "step 2")
 }
+
+func TestTheTourCountsAStepThatWasRepeatedAfterGoingBack(t *testing.T) {
+	b, d := startTour(t, demo.Config{Depots: 4, Records: 5})
+	b.open(d.Depots()[0].URL) // whose page knows only york's edit
+	b.press("Open wagon/7 at leeds")
+	b.want(".state.warning", "cut off")
+	b.press("Add to inspections")
+	b.press("Save 1 field")
+	b.see(".remarks", "Saved")
+	b.press("Heal leeds's link")
+	b.see(".outcome .good", "inspections: it was 12, york added 1, leeds added 1, leeds added 1, and it is 15.")
+}
+
+func TestTheTourSaysThatANumberWhichBothCrewsTypedCountsOnce(t *testing.T) {
+	b, d := startDemo(t, demo.Config{Depots: 4, Records: 5})
+	b.open(d.Depots()[0].URL + "/#token=" + d.Token())
+	b.press("Cut leeds's link")
+	for _, depot := range []string{"york", "leeds"} {
+		b.press("Open wagon/7 at " + depot)
+		b.see(".depots [aria-current]", depot)
+		b.replace(field("/inspections"), "12", "13")
+		b.press("Save 1 field")
+	}
+	b.press("Heal leeds's link")
+	b.see(".outcome .info", "both crews typed 13, so it is 13")
+	b.see(".tour", "That is the end of the tour")
+}

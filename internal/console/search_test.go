@@ -124,3 +124,34 @@ func TestASearchThatHasNotReadEverythingSaysSo(t *testing.T) {
 	b.want(".found b", "61 documents")
 	b.want(".unread")
 }
+
+func TestAnOpenSearchFollowsOrShowsItsAge(t *testing.T) {
+	b, d, _ := start(t, 1)
+	d.fleet()
+	b.open(d.console(`view=documents&under=wagon/&where=[["status","is","held"]]`))
+	b.want(".found b", "0 documents")
+	b.see(".age", "As of") // with no index, each search reads every document
+	d.patch("wagon/1", `{"status":"held"}`)
+	b.press("Refresh")
+	b.want(".found b", "1 document")
+
+	b.press("Declare an index")
+	b.want(".age")
+	d.patch("wagon/2", `{"status":"held"}`)
+	b.want(".found b", "2 documents")
+}
+
+func TestASearchReadsANumberAsPeopleTypeIt(t *testing.T) {
+	b, d, _ := start(t, 1)
+	for i, km := range []string{"0.25", "0.75", "31", "1000", "1001"} {
+		d.patch(fmt.Sprint("wagon/", i), `{"km":`+km+`}`)
+	}
+	b.open(d.console(`view=documents&where=[["km","$gt","0"]]`))
+	b.want(".found b", "5 documents")
+	for _, c := range [][2]string{{"+30", "3 documents"}, {".5", "4 documents"}, {"1,000", "1 document"}, {"1,5", "No answer"}} {
+		b.await(`document.querySelector(".refine").open = true`)
+		b.replace("[name=value]", "", c[0]+"\r")
+		b.want(".found b", c[1])
+	}
+	b.see("[role=alert]", "write it as 1.5")
+}

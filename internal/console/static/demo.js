@@ -15,12 +15,31 @@ function readProgress(text) {
   }
 }
 
+// withEdits adds edits to others. An increment is kept beside the earlier ones, and any other edit replaces its depot's.
+function withEdits(edits, more) {
+  const all = [...edits, ...more].sort((a, b) => a.at - b.at);
+  const replaces = (edit, i, old, j) =>
+    edit.depot === old.depot && edit.path === old.path && (edit.at === old.at ? i > j : edit.at > old.at && edit.amount === undefined);
+  return all.filter((old, j) => !all.some((edit, i) => replaces(edit, i, old, j)));
+}
+
+// resumed joins the progress that a link has brought to what this page remembers.
+// The link may be from a page that the user went back to, which lacks the edits that were made here since.
+function resumed(brought, remembered) {
+  if (!brought) return remembered;
+  if (!brought.began || brought.began !== remembered.began) return brought;
+  return { ...brought, step: Math.max(brought.step, remembered.step), edits: withEdits(remembered.edits, brought.edits) };
+}
+
 // useDemo returns null on a real node, which has no /demo/depots.
 export function useDemo(api, here) {
   const [{ depots, edge }, setSites] = useState({});
   const [error, setError] = useState(null);
   // The tour's place, and the last edit that the user made to each field at each depot.
-  const [progress, setProgress] = useState(() => readProgress(takeFromRoute("tour") ?? recall("tour")));
+  const [progress, setProgress] = useState(() => {
+    const brought = takeFromRoute("tour");
+    return resumed(brought && readProgress(brought), readProgress(recall("tour")));
+  });
   useEffect(() => void (depots && remember("tour", JSON.stringify(progress))), [progress, !depots]);
   const absent = useRef(false);
   useTask(async (signal) => {
@@ -45,7 +64,7 @@ export function useDemo(api, here) {
       return setError(error);
     }
     setError(null);
-    if (depot === far && cut) pass(cutLink);
+    if (depot === far && cut) setProgress((now) => (now.step === cutLink ? { ...start, step: editNear, began: Date.now() } : now));
     // Healing too early lets one edit see the other, so the tour begins again.
     if (depot === far && !cut) setProgress((now) => (now.step < healLink ? start : { ...now, step: outcome }));
   };
@@ -56,8 +75,7 @@ export function useDemo(api, here) {
   const noteWrite = (item, value) => {
     if (item.key !== tourKey || !value?.changes || progress.step === cutLink || progress.step === outcome) return;
     const made = editsOf(here, item, value.changes);
-    const stands = (old) => !made.some((edit) => edit.depot === old.depot && edit.path === old.path && edit.amount === undefined);
-    setProgress((now) => ({ ...now, edits: [...now.edits.filter(stands), ...made] }));
+    setProgress((now) => ({ ...now, edits: withEdits(now.edits, made) }));
     pass(here === far.name ? editFar : editNear);
   };
   return { ...progress, depots, edge, visitEdge, near, far, here, error, restart: () => setProgress(start), setCut, visit, noteWrite };

@@ -1,12 +1,16 @@
 // A document, field by field. A save sends only the fields that were changed.
 import { html, saveOnEnter, submitted, useLayoutEffect, useMemo, useRef } from "./ui.js";
 import { count, moment } from "./format.js";
-import { changeOf, editOfAdded, emptyForm, formOrNull, nameProblem } from "./edits.js";
-import { inside, isInteger, isPlain, label, patchOf, replacing, rowsOf } from "./fields.js";
+import { changeOf, editOfAdded, elementProblem, emptyForm, formOrNull, nameProblem } from "./edits.js";
+import { inside, isInteger, isPlain, label, outerOf, patchOf, replacing, rowsOf, setsOf } from "./fields.js";
 import { looksLikeJSON } from "./json.js";
+
+// An element of any further set is added as a field.
+const setButtonsMax = 8;
 
 export function Document({ item, form = emptyForm, setForm, write, children }) {
   const rows = useMemo(() => rowsOf(item), []);
+  const sets = useMemo(() => new Set(setsOf(item.doc ?? "{}")), []);
   const edits = new Map(form.edits.map((edit) => [edit.path, edit])), { added } = form;
   const update = (part) => setForm(formOrNull({ ...form, ...part }));
   const editor = (path) => (edit) => {
@@ -15,7 +19,7 @@ export function Document({ item, form = emptyForm, setForm, write, children }) {
   };
   const changeAdded = (i) => (field) => update({ added: field ? added.with(i, field) : added.toSpliced(i, 1) });
   const additions = added.map(editOfAdded).map(changeOf).map((change, i, all) =>
-    ({ ...change, problem: change.problem ?? nameProblem(change, added[i].name, all, rows, item.conflicts, edits) }));
+    ({ ...change, problem: change.problem ?? elementProblem(added[i], sets.has(outerOf(change.path))) ?? nameProblem(change, added[i].name, all, rows, item.conflicts, edits) }));
   const changes = [...form.edits.map(changeOf), ...additions];
   const faulty = changes.filter((change) => change.problem).map(({ path }) => label(path) || "the new field");
   const settled = (change) => {
@@ -28,13 +32,16 @@ export function Document({ item, form = emptyForm, setForm, write, children }) {
     <ul class="fields">
       ${item.conflicts.map((conflict, i) => html`<${Contested} key=${conflict.path} id="conflict-${i}" conflict=${conflict} edit=${edits.get(conflict.path)}
         outer=${item.conflicts.find(({ path }) => inside(conflict.path, path))} setEdit=${editor(conflict.path)} />`)}
-      ${rows.map((row, i) => html`<${Field} key=${row.path} id="field-${i}" row=${row} edit=${edits.get(row.path)} setEdit=${editor(row.path)} />`)}
+      ${rows.map((row, i) => html`<${Field} key=${row.path} id="field-${i}" row=${row} edit=${edits.get(row.path)} setEdit=${editor(row.path)}
+        isElement=${sets.has(outerOf(row.path))} />`)}
       ${added.map((field, i) => html`<${NewField} key=${i} field=${field} change=${additions[i]} setField=${changeAdded(i)} />`)}
     </ul>
     ${faulty.length > 0 && html`<p class="quiet">To save, first correct ${faulty.join(", ")}.</p>`}
     <div class="bar">
       <button class="primary" disabled=${faulty.length > 0 || changes.length === 0}>${changes.length > 0 ? `Save ${count(changes.length, "field")}` : "Save"}</button>
       <button type="button" onClick=${() => update({ added: [...added, { name: "", typed: "" }] })}>Add a field</button>
+      ${Array.from(sets, (set) => html`<button type="button"
+        onClick=${() => update({ added: [...added, { name: "", typed: "true", set }] })}>Add to ${label(set)}</button>`).slice(0, setButtonsMax)}
       ${children}
     </div>
   </form>`;
@@ -69,22 +76,25 @@ function Reading({ edit, change = changeOf(edit), onType }) {
   return ["text", "json", "either"].includes(as) && html`<p class="quiet reading">Type: ${typeNames[value[0]] ?? "a number"}</p>`;
 }
 
-// Field edits a string as its text, and any other value as JSON.
-function Field({ id, row: { path, value, source }, edit, setEdit }) {
+// Field edits a string as its text, an element of a set by a tick, and any other value as JSON.
+function Field({ id, row: { path, value, source }, edit, setEdit, isElement }) {
   const name = label(path), plain = isPlain(value), stored = plain ? JSON.parse(value) : value;
   const own = plain ? "text" : "json", as = edit?.as ?? own;
   const type = (typed) => setEdit(typed === stored && as === own ? null : { as, typed });
-  const adding = as === "amount", removed = as === "removal";
+  const adding = as === "amount", removed = as === "removal", ticked = isElement && (!edit || removed);
   return html`<li class=${edit ? "edited" : ""} data-path=${path}>
     <label for=${id}>${name}</label>
-    ${removed && html`<del><code>${stored}</code></del>`}
+    ${ticked && html`<input id=${id} class="element" type="checkbox" checked=${!removed} onChange=${() => setEdit(removed ? null : { as: "removal" })} />`}
+    ${removed && !ticked && html`<del><code>${stored}</code></del>`}
     ${adding && html`<span class="bar"><code>${value} +</code><input id=${id} value=${edit.typed} onInput=${(e) => type(e.target.value)} /></span>`}
-    ${!removed && !adding && html`<${Text} id=${id} value=${edit?.typed ?? stored} onType=${type} />`}
+    ${!removed && !adding && !ticked && html`<${Text} id=${id} value=${edit?.typed ?? stored} onType=${type} />`}
     ${edit?.overtaken && !removed && !adding && html`<p class="notice warning reading overtaken">Saving replaces the latest value: <code>${stored}</code></p>`}
     ${edit && html`<${Reading} edit=${edit} onType=${type} />`}
+    ${isElement && !ticked && html`<p class="notice info reading">With any value, even false, this stays an element of ${label(outerOf(path))}. To take it out, undo this and untick it.</p>`}
     <span class="bar about">
       ${source && html`<${Source} source=${source} />`}
       ${isInteger(value) && !edit && html`<button type="button" class="plain" onClick=${() => setEdit({ as: "amount", typed: "1" })}>Add to<span class="spoken"> ${name}</span>…</button>`}
+      ${isElement && !edit && html`<button type="button" class="plain" onClick=${() => setEdit({ as: "json", typed: value })}>Give<span class="spoken"> ${name}</span> a value…</button>`}
       <button key="undo" type="button" class="plain" onClick=${() => setEdit(edit ? null : { as: "removal" })}>${edit ? "Undo" : "Remove"}<span class="spoken"> ${name}</span></button>
     </span>
   </li>`;
@@ -116,20 +126,30 @@ function Contested({ id, conflict: { path, values }, outer, edit, setEdit }) {
 
 function NewField({ field, change, setField }) {
   const name = useRef(), type = (typed) => setField({ ...field, typed });
-  useLayoutEffect(() => void (field.name + field.typed === "" && name.current.focus()), []);
+  useLayoutEffect(() => void (field.name === "" && (field.set || field.typed === "") && name.current.focus()), []);
   // Enter in the name would otherwise save the field before it has a value.
   const moveOn = (event) => {
     if (event.key !== "Enter") return;
     event.preventDefault();
     name.current.nextElementSibling.focus();
   };
+  const undo = html`<span class="bar about">
+    <button type="button" class="plain" onClick=${() => setField(null)}>Undo<span class="spoken"> the new field</span></button>
+  </span>`;
+  if (field.set) {
+    return html`<li class="edited new">
+      <span>${label(field.set)}</span>
+      <input aria-label="New element of ${label(field.set)}" placeholder="New element" spellcheck=${false} ref=${name} value=${field.name}
+        onInput=${(e) => setField({ ...field, name: e.target.value })} />
+      ${change.problem && html`<p class="notice warning reading" role="status">${change.problem}</p>`}
+      ${undo}
+    </li>`;
+  }
   return html`<li class="edited new">
     <input aria-label="Name of the new field" placeholder="name, or brakes/pads" spellcheck=${false} ref=${name} value=${field.name}
       onInput=${(e) => setField({ ...field, name: e.target.value })} onKeyPress=${moveOn} />
     <${Text} aria-label="Value of the new field" placeholder="Text, or JSON" value=${field.typed} onType=${type} />
     <${Reading} edit=${editOfAdded(field)} change=${change} onType=${type} />
-    <span class="bar about">
-      <button type="button" class="plain" onClick=${() => setField(null)}>Undo<span class="spoken"> the new field</span></button>
-    </span>
+    ${undo}
   </li>`;
 }

@@ -1,17 +1,22 @@
 // What the edits in a document's form mean, and how they carry over to a newer read.
 //
-// The form is {edits, added}. An added field is {name, typed}. An edit is {path, as, typed}, where `as` is:
+// The form is {edits, added}. An added field is {name, typed}, and has `set` if it is a new element of that one.
+// An edit is {path, as, typed}, where `as` is:
 //   - "text" or "json", for a field that holds a string or anything else;
 //   - "either", where there is no one value to go by;
 //   - "amount", for an increment;
 //   - "choice", where typed is one value of a conflict; or
 //   - "removal".
-import { inside, isInteger, label, namesOf, patchOf, pathOfLabel, rowsOf } from "./fields.js";
+import { inside, isInteger, label, namesOf, patchOf, pathOfLabel, pointer, rowsOf } from "./fields.js";
 import { compact, fields, isJSON, looksLikeJSON, syntaxError } from "./json.js";
 
 export const emptyForm = { edits: [], added: [] };
 export const formOrNull = (form) => (form.edits.length + form.added.length > 0 ? form : null);
-export const editOfAdded = ({ name, typed }) => ({ path: pathOfLabel(name), as: "either", typed });
+export const editOfAdded = ({ name, typed, set }) => ({
+  path: set ? set + pointer([name.trim()]) : pathOfLabel(name),
+  as: "either",
+  typed,
+});
 
 // changeOf returns what a save would send for an edit: {path, value} or {path, amount}. Or it returns {path, problem}.
 export const changeOf = ({ path, as, typed }) => ({ path, ...meanings[as](typed, label(path) || "The new field") });
@@ -54,6 +59,12 @@ function misreading(value, name, depth = 0) {
 }
 
 const reservedName = "A field's name cannot begin with $.";
+
+// elementProblem says why a new field cannot go into a set. Any field of a set is an element, whatever its value.
+export function elementProblem({ name, typed, set }, isInSet) {
+  if (set && !name.trim()) return "Name the new element.";
+  if (isInSet && typed === "") return "This goes into a set, whose elements have the value true.";
+}
 
 // nameProblem says why a new field cannot have its path: above all, that it would replace a value without saying so.
 export function nameProblem(addition, typedName, additions, rows, conflicts, edits) {

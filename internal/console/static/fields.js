@@ -35,6 +35,16 @@ export function rowsOf({ doc, sources = [] }) {
   return valuesOf(doc ?? "{}").map((row) => ({ ...row, source: known.get(row.path) }));
 }
 
+// setsOf returns the paths of a document's sets: the objects inside it that are empty, or whose fields are all true.
+export function setsOf(doc, path = "") {
+  return [...(fields(doc) ?? [])].flatMap(([name, value]) => {
+    const members = fields(value), inner = path + pointer([name]);
+    return members && [...members.values()].every((member) => member === "true") ? [inner] : setsOf(value, inner);
+  });
+}
+
+export const outerOf = (path) => path.slice(0, path.lastIndexOf("/"));
+
 // isPlain reports whether a value is a string that a text box can hold without changing it.
 export const isPlain = (value) => value.startsWith('"') && !/[\0-\x08\x0b-\x1f]/.test(JSON.parse(value));
 export const isInteger = (value) => /^-?\d+$/.test(value);

@@ -25,12 +25,29 @@ export const isNumber = (text) => /^-?\d/.test(text) && isJSON(text);
 const asString = (text) => (isQuoted(text) ? text : JSON.stringify(text));
 const unpadded = (text) => text.replace(/^(-?)0+(?=\d)/, "$1");
 
+// numeral respells as JSON a number that was typed as +30, .5, 5. or 1,000. Other text comes out as no number.
+const numeral = (text) =>
+  text
+    .replace(/^\+(?=[\d.])/, "")
+    .replace(/^−/, "-")
+    .replace(/^(-?)\./, (_, sign) => `${sign}0.`)
+    .replace(/(?<=^-?\d+)\.$/, "")
+    .replace(/^-?[1-9]\d{0,2}(,\d{3})+(?=\.\d+$|$)/, (whole) => whole.replaceAll(",", ""));
+
+// checkComparable refuses what was surely meant as a number, and would be compared only as text.
+function checkComparable([field, operator, text]) {
+  if (["$lt", "$lte", "$gte", "$gt"].includes(operator) && /^-?[\d.]*\d,[\d,.]+$/.test(numeral(text))) {
+    throw new Error(`To compare ${field} with a number, write it as 1.5 or 1,500. For text, put ${text} in quotes.`);
+  }
+}
+
 // conditionOf returns one operator's JSON. "is" takes 12 for the number and for the text. The others take only one of those at a time.
 function conditionOf(operator, text, numeric) {
   if (operator === "is") {
-    return `"$in":[${asString(text)}${isNumber(text) || text === "true" || text === "false" ? `,${text}` : ""}]`;
+    const bare = numeral(text);
+    return `"$in":[${asString(text)}${isNumber(bare) || text === "true" || text === "false" ? `,${bare}` : ""}]`;
   }
-  return `${JSON.stringify(operator)}:${numeric ? unpadded(text) : asString(text)}`;
+  return `${JSON.stringify(operator)}:${numeric ? unpadded(numeral(text)) : asString(text)}`;
 }
 
 // readingsOf returns the JSON of one field's conditions as text and, if they can all be taken so, as numbers. Quotes mean text alone.
@@ -38,7 +55,9 @@ function readingsOf(path, all) {
   const twice = all.find(([, operator], i) => all.findIndex(([, other]) => other === operator) < i);
   if (twice) throw new Error(`${twice[0]} has “${operators[twice[1]]}” twice. Drop one of those conditions.`);
   const typed = all.filter(([, operator]) => operator !== "is");
-  const numbers = typed.length > 0 && typed.every(([, op, text]) => op !== "$prefix" && isNumber(unpadded(text)));
+  typed.forEach(checkComparable);
+  const numbers =
+    typed.length > 0 && typed.every(([, op, text]) => op !== "$prefix" && isNumber(unpadded(numeral(text))));
   return (numbers ? [true, false] : [false]).map(
     (numeric) => `${JSON.stringify(path)}:{${all.map(([, operator, text]) => conditionOf(operator, text, numeric))}}`,
   );

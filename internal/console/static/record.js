@@ -53,6 +53,10 @@ export function Record({ api, route, docs, onRead, onWritten }) {
   // An ordinary effect would run after the paint, when they may have.
   const title = useRef();
   useLayoutEffect(() => title.current.focus(), []);
+  // In one column the record lies under the page's banners, and can be scrolled to the top only once it has its height.
+  useLayoutEffect(() => {
+    if (item && matchMedia("(max-width: 900px)").matches) title.current.closest(".record").scrollIntoView();
+  }, [Boolean(item)]);
   useLayoutEffect(() => {
     if (reload && document.activeElement.matches("body, .record fieldset *")) title.current.focus({ preventScroll: true });
   }, [reload]);

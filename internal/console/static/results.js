@@ -1,5 +1,5 @@
 // One query's documents and their count, and what to do if no index is ready for it.
-import { count, number } from "./format.js";
+import { clock, count, number } from "./format.js";
 import { Declare, Progress } from "./indexes.js";
 import { ask, describe, pageItems } from "./query.js";
 import { FieldTable } from "./table.js";
@@ -7,6 +7,9 @@ import { html, Problem, sleep, useState, useTask } from "./ui.js";
 
 // A scan rests between its parts, which may each read 50,000 documents.
 const scanRestMs = 250;
+
+// A search that one call to an index has answered is cheap, and is asked again this often.
+const followEveryMs = 3000;
 
 const unbegun = { items: [], listed: {}, counted: {}, total: 0 };
 
@@ -38,7 +41,7 @@ async function countMore(api, query, search, signal) {
 // useResults gathers the wanted documents, and then their count. A scan goes past its first part only while `persistent`.
 function useResults(api, query, wanted, persistent, run) {
   const [held, setHeld] = useState(unbegun);
-  const search = held.run === run ? held : { ...unbegun, run };
+  const search = held.run === run ? held : { ...unbegun, run, began: new Date() };
   const { items, listed, counted, refusal, error } = search;
   const lacksItems = !listed.done && items.length < wanted;
   const unfinished = !error && (lacksItems || !(listed.done || counted.done));
@@ -65,12 +68,21 @@ export function Results({ api, query, route, indexes, listing }) {
   const [retries, setRetries] = useState(0);
   const retry = () => setRetries(retries + 1);
   const run = [listing, retries, ...indexes.map(({ name, state }) => name + state)].join();
-  const { items, listed, counted, total, refusal, error, working, paused } = useResults(
+  const { items, listed, counted, total, refusal, error, working, paused, began } = useResults(
     api,
     query,
     wanted,
     persistent,
     run,
+  );
+  const follows = listed.done && !refusal && !error && items.length <= pageItems;
+  useTask(
+    async (signal) => {
+      if (!follows) return;
+      await sleep(followEveryMs);
+      if (!signal.aborted) setRetries((n) => n + 1);
+    },
+    [began, follows],
   );
 
   const found = listed.done ? items.length : Math.max(total, items.length);
@@ -82,6 +94,12 @@ export function Results({ api, query, route, indexes, listing }) {
       <b>${begun ? `${count(found, "document")}${whole ? "" : " so far"}` : error ? "No answer" : "Looking…"}</b>
       ${(query.under || query.where.length > 0) && html` <span class="quiet">whose ${describe(query)}</span>`}
     </p>
+    ${
+      begun &&
+      !follows &&
+      !error &&
+      html`<p class="bar quiet age">As of ${clock(began)}. <button class="plain" onClick=${retry}>Refresh</button></p>`
+    }
     ${
       refusal?.declare &&
       html`<div class="notice info unindexed">

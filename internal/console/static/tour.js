@@ -1,7 +1,7 @@
 // What the demo's tour says of the user's edits. It is worked out from the document, so it cannot claim what did not happen.
 import { html, Problem, usePoll } from "./ui.js";
 import { valuesByPath } from "./edits.js";
-import { label } from "./fields.js";
+import { isInteger, label } from "./fields.js";
 
 export const tourKey = "wagon/7"; // demo.SampleKey
 const rereadEveryMs = 500;
@@ -55,5 +55,8 @@ function judge(edits, values, later) {
   const missing = edits.filter((edit) => !isKept(edit));
   if (missing.length > 0) return { tone: "warning", waiting: true, text: `${names(missing)} change has yet to arrive here.` };
   if (values.length > 1) return { tone: "info", text: `${now} are ${values.length > 2 ? "all" : "both"} kept, and none wins. Choose one, and save.` };
+  if (edits.length > 1 && isInteger(now)) {
+    return { tone: "info", text: `both crews typed ${now}, so it is ${now}. A typed number replaces the count. To have both crews' counted, use “Add to”.` };
+  }
   return { tone: "good", text: `${names(edits)} change is kept: it is ${now}.` };
 }
