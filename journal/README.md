@@ -145,6 +145,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Find a fork and stop, and leave the mending to salvage](forks.md) | 2027-01-08 | In force |
+| [Keep an escrow, and never wait for a hash](escrow.md) | 2027-01-10 | In force |
 | [Mend a dot that was used twice by renaming one branch](rename-forked-branches.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Keep every batch's digest, and mark every removal](trails-and-marks.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |
 | [Check an edit's dependencies against what its link has proved](check-dependencies-by-link.md) | 2027-01-05 | Replaced by [finding forks](forks.md) |

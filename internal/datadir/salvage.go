@@ -102,7 +102,8 @@ func (f *Folder) oldLog(dir string) func(causal.DotSet, func(*causal.Batch)) err
 	}
 }
 
-// setAsideParts returns the logs and stores that a data folder has set aside. Each is a source of its own, since it may be of another life than the store.
+// setAsideParts returns the logs and stores that a data folder has set aside, and its escrows.
+// Each is a source of its own, since it may be of another life than the store.
 func (f *Folder) setAsideParts(in salvage.Source) (sources []salvage.Source) {
 	for _, name := range f.quarantined(quarantinedLogPrefix) {
 		sources = append(sources, salvage.Source{
@@ -114,6 +115,13 @@ func (f *Folder) setAsideParts(in salvage.Source) (sources []salvage.Source) {
 		sources = append(sources, salvage.Source{
 			Name: filepath.Join(in.Name, name), Member: in.Member, Forked: in.Forked,
 			Store: f.path(name), Dictionaries: f.path(replica.DictionariesDir),
+		})
+	}
+	escrows, _, _ := replica.ReadEscrows(f.opts.FS, f.opts.Dir) // reading its store meets the same trouble
+	for _, e := range escrows {
+		sources = append(sources, salvage.Source{
+			Name: filepath.Join(in.Name, e.Name), Member: in.Member, Forked: in.Forked, Suspect: e.Suspect,
+			Store: f.path(e.Name), Dictionaries: f.path(replica.DictionariesDir),
 		})
 	}
 	return sources

@@ -199,9 +199,6 @@ func (h *Heads) tend() {
 	}
 }
 
-// Pruned returns the last dot of each origin whose hash this incarnation has pruned. It must not be changed.
-func (h *Heads) Pruned() causal.Clock { return h.eng.store.HashHistory.Pruned() }
-
 // Prune drops the hashes from before some time, and any that there is no room for. The caller must keep the engine open.
 func (h *Heads) Prune(before time.Time) error {
 	return h.eng.store.HashHistory.Prune(h.eng.ctx, before, h.commit)

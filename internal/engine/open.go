@@ -33,7 +33,7 @@ func Open(opts Options) (*Engine, error) {
 		opened: make(chan struct{}),
 		parked: parking{queues: map[causal.Origin]*queue{}, room: opts.Memory * parkingMemoryPercent / 100},
 	}
-	eng.installing = signal.NewMutex()
+	eng.installing, eng.escrowing = signal.NewMutex(), signal.NewMutex()
 	eng.lock = writeLock{eng: eng, held: make(chan struct{}, 1), nextWriter: signal.NewMutex()}
 	eng.garbage = Garbage{eng: eng, due: signal.NewNudge(), toCollapse: make(chan string, toCollapseMax)}
 	eng.writer.eng, eng.heads.eng, eng.marks.eng, eng.eras.eng, eng.damage.eng, eng.origins.eng = eng, eng, eng, eng, eng, eng

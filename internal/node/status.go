@@ -190,7 +190,7 @@ func forkOf(view replication.View, members *roster.Roster, self causal.MemberID)
 		if author := found.Origin.Member(); found.Origin == view.Forks[0].Origin {
 			f.Author, f.Origin, f.Own = members.Name(author), found.Origin.String(), author == self
 			if found.Peer == self {
-				f.Peers = append(f.Peers, "a log that was set aside here")
+				f.Peers = append(f.Peers, "a log or an escrow in its data folder")
 			} else {
 				f.Peers = append(f.Peers, members.Name(found.Peer))
 			}
@@ -234,13 +234,10 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		f.Failure = nil
 	}
 	f.Fork = forkOf(view, members, self)
-	f.UnjudgedLogs = current.recovery.Unjudged()
+	f.Unjudged, f.Suspect = slices.Concat(current.recovery.Unjudged(), view.Escrows.Unjudged), view.Escrows.Suspect
 	f.Cloned = view.Cloned
 	for _, id := range view.Tainted {
 		f.Tainted = append(f.Tainted, members.Name(id))
-	}
-	for _, id := range view.Keepers {
-		f.Keepers = append(f.Keepers, members.Name(id))
 	}
 	for _, d := range view.Doubts {
 		f.Doubts = append(f.Doubts, d.String())

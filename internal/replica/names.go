@@ -14,6 +14,8 @@ import (
 type (
 	Session          = engine.Session
 	Tally            = engine.Tally
+	Escrow           = engine.Escrow
+	HeadGap          = engine.HeadGap
 	ForkError        = engine.ForkError
 	Simulated        = engine.Simulated
 	Quarantine       = engine.Quarantine
@@ -79,6 +81,7 @@ var (
 	ErrStaging             = engine.ErrStaging
 	ErrLeaving             = engine.ErrLeaving
 	ErrRetirementsLost     = engine.ErrRetirementsLost
+	ReadEscrows            = engine.ReadEscrows
 	DrawOrigin             = engine.DrawOrigin
 	StandInOrigin          = engine.StandInOrigin
 	ErrRevoked             = kv.ErrRevoked

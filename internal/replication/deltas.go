@@ -47,7 +47,7 @@ func (h deltaHost) Installed(full bool) {
 	g := h.g
 	g.change(func() {
 		g.core.Step(time.Now(), protocol.DeltaInstalled{Full: full, Wall: g.WallClock()})
-		if g.trust.excusedKeepers = nil; full {
+		if full {
 			g.NodeState.Change(func(disk *nodestate.State) {
 				disk.Resynced()
 				disk.Stability = g.tracker.Memory()

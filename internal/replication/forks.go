@@ -20,12 +20,9 @@ const keeperRounds = 3
 
 // newGuard returns the judge of whether this member and a peer mean the same edits by their dots.
 func (g *Gossip) newGuard() *fork.Guard {
-	if clock := g.Replica.Clock(); !g.NodeState.Get().PrunedKnown {
-		g.NodeState.Change(func(s *nodestate.State) { s.Pruned, s.PrunedKnown = clock, true })
-	}
 	return fork.NewGuard(fork.Options{
 		Replica: g.Replica, NodeState: g.NodeState, Memory: forkRounds * g.Round, NotResumed: g.NotResumed,
-		Keepers: g.keepers, AskKeepers: g.pollKeepers, Patience: keeperRounds * g.Round, Excused: g.excusedKeeper,
+		Keepers: g.keepers, AskKeepers: g.pollKeepers, AskAuthor: g.pollAuthor, Patience: keeperRounds * g.Round,
 		OnFork: func(f fork.Fork) {
 			g.Counters.Forks.Add(1)
 			g.Logger.Error("a member has used its dots twice, so a link is refused",
@@ -58,18 +55,6 @@ func (g *Gossip) keepHashes(members protocol.Members) {
 	g.Replica.Heads().KeepHistoryOf(keepersAmong(members, g.self))
 }
 
-// notePruned has the node state remember which hashes have been pruned, of the origins in a clock.
-func (g *Gossip) notePruned(clock causal.Clock) {
-	noted := g.NodeState.Get().Pruned
-	pruned := g.Replica.Heads().Pruned().Beyond(noted)
-	if pruned.Meet(clock); noted.CoversAll(pruned) {
-		return
-	}
-	pruned.Join(noted)
-	pruned.Meet(clock)
-	g.NodeState.Change(func(s *nodestate.State) { s.Pruned = pruned })
-}
-
 // keepersAmong returns the members that keep one member's hashes, which are also those whose hashes it keeps.
 func keepersAmong(members protocol.Members, of causal.MemberID) []causal.MemberID {
 	if len(members) > smallCluster {
@@ -98,19 +83,12 @@ func (g *Gossip) AskKeepers(ctx context.Context, own causal.Head, heads []causal
 // keeper that is still a member was out of reach, or does not yet hold this member's head.
 func (g *Gossip) PollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) (findings []causal.Finding, pending bool) {
 	p := g.pollKeepers(ctx, own, heads)
-	return p.Findings, len(p.Unheard) > 0 || p.Behind || p.Disputed
-}
-
-// excusedKeeper reports whether the cluster, or the operator, has stopped waiting for a member.
-func (g *Gossip) excusedKeeper(id causal.MemberID) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.tracker.View(id).Expired || slices.Contains(g.trust.excusedKeepers, id)
+	return p.Findings, p.Pending()
 }
 
 // askKeeper returns one keeper's findings on a request, or none if it is out of reach.
 // One that has a route and no link may be impossible to call, so it is asked along the route too.
-func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request []byte, asked int) ([]causal.Finding, fork.Afterword) {
+func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request []byte, asked int) []causal.Finding {
 	var relay sync.WaitGroup
 	defer relay.Wait()
 	ctx, answered := context.WithCancel(ctx)
@@ -120,12 +98,11 @@ func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request 
 	linked := g.links[keeper] != nil
 	g.mu.Unlock()
 	var relayed []causal.Finding
-	var afterword fork.Afterword
 	if routed && !linked {
 		relay.Go(func() {
 			if answer, err := g.Ask(ctx, keeper, fork.Relayed(request)); err == nil {
-				var understood bool
-				if relayed, afterword, understood = fork.ParseRelayed(answer, asked); understood {
+				if findings, err := fork.ParseRelayed(answer, asked); err == nil {
+					relayed = findings
 					answered()
 				}
 			}
@@ -134,39 +111,43 @@ func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request 
 	if conn, hangUp, err := g.call(ctx, keeper, wire.KindJudge, request); err == nil {
 		defer hangUp()
 		if findings, err := fork.HearFindings(conn, asked); err == nil {
-			return findings, fork.HearAfterword(conn)
+			return findings
 		}
 	}
 	relay.Wait()
-	return relayed, afterword
+	return relayed
 }
 
-func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) (p fork.Poll) {
+func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) fork.Poll {
+	return g.poll(ctx, append(slices.Clone(g.keepers(own.Origin.Member())), own.Origin.Member()), own, heads)
+}
+
+// pollAuthor is pollKeepers with only the origin's own member, and with nobody if that has no route.
+func (g *Gossip) pollAuthor(ctx context.Context, own causal.Head, heads []causal.Head) fork.Poll {
+	unrouted := func(id causal.MemberID) bool { return !g.Reaches(id) }
+	return g.poll(ctx, slices.DeleteFunc([]causal.MemberID{own.Origin.Member()}, unrouted), own, heads)
+}
+
+func (g *Gossip) poll(ctx context.Context, peers []causal.MemberID, own causal.Head, heads []causal.Head) (p fork.Poll) {
 	const patienceRounds = 10
 	ctx, cancel := context.WithTimeout(ctx, patienceRounds*g.Round)
 	defer cancel()
-	peers := append(slices.Clone(g.keepers(own.Origin.Member())), own.Origin.Member())
 	slices.Sort(peers)
 	peers = slices.DeleteFunc(slices.Compact(peers), func(id causal.MemberID) bool { return id == g.self })
-	questions := append(slices.Clip(heads), own, causal.Head{Dot: own.Dot})
-	request, answers, afterwords := fork.AppendQuestions(nil, questions), make([][]causal.Finding, len(peers)), make([]fork.Afterword, len(peers))
+	questions := append(slices.Clip(heads), own)
+	request, answers := fork.AppendQuestions(nil, questions), make([][]causal.Finding, len(peers))
 	var calls sync.WaitGroup
 	for i, peer := range peers {
-		calls.Go(func() { answers[i], afterwords[i] = g.askKeeper(ctx, peer, request, len(questions)) })
+		calls.Go(func() { answers[i] = g.askKeeper(ctx, peer, request, len(questions)) })
 	}
 	calls.Wait()
 	for _, m := range g.Replica.Roster().Members() {
 		if i, asked := slices.BinarySearch(peers, m.ID); asked && len(answers[i]) == 0 {
-			p.Unheard = append(p.Unheard, m.ID)
+			p.Unheard = true
 		} else if asked {
 			p.Behind = p.Behind || answers[i][len(heads)] == causal.Lacked
 			p.Disputed = p.Disputed || answers[i][len(heads)] == causal.Forked
 		}
-	}
-	p.Pruned = g.NodeState.Get().Pruned[own.Origin]
-	for _, said := range afterwords {
-		p.Pruned = max(p.Pruned, said.Pruned)
-		p.Unheard = slices.DeleteFunc(p.Unheard, func(id causal.MemberID) bool { return slices.Contains(said.Removed, id) })
 	}
 	p.Findings = slices.Repeat([]causal.Finding{causal.Unknown}, len(heads))
 	for _, answer := range answers {

@@ -168,6 +168,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.workers.Go(func() { g.connector.Serve(g.ctx, ln, g.answer) })
 	g.workers.Go(g.keepRounds)
 	g.workers.Go(g.keepTicking)
+	g.workers.Go(func() { g.guard.SettleEscrows(g.ctx, g.Round) })
 	g.workers.Go(g.keepPolicy)
 	g.workers.Go(g.forgetLostPolicy)
 	if len(g.Replica.Quarantined().Logs) > 0 {

@@ -145,7 +145,6 @@ func (g *Gossip) round(spare float64) error {
 		}
 		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
 		g.countDoubt()
-		g.notePruned(clock)
 		g.judgeDisk(rostered)
 		g.judgeLevel()
 		g.lateness.Store(new(g.core.Lateness()))

@@ -31,9 +31,7 @@ type trust struct {
 	poll     stability.Poll    // as of the last round, while it waits
 	excused  []causal.MemberID // from this wait, by the operator
 	foreign  []causal.Origin   // own ones that another process has written under
-	// excusedKeepers need not be heard before the next state delta is installed.
-	excusedKeepers []causal.MemberID
-	counted        time.Time // when the present minute of the doubt about retries began
+	counted  time.Time         // when the present minute of the doubt about retries began
 }
 
 // Ready reports whether this member may answer clients about keys.
@@ -156,13 +154,10 @@ func newNonce() uint64 {
 // ErrExcusesMajority refuses an excuse after which this member's next disk could pass for a new member's.
 var ErrExcusesMajority = errors.New("a member that may never have answered cannot do without a majority of the others, or of those added before it, since they must record its first answer: bring more of them within reach")
 
-// Excuse lets the wait of a stale disk, or of a state delta, end without word from some members.
+// Excuse lets the wait of a stale disk end without word from some members.
 func (g *Gossip) Excuse(members []causal.MemberID) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.NodeState.Get().Stale != "" || len(g.guard.Awaited()) > 0 {
-		g.trust.excusedKeepers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.trust.excusedKeepers, members))))
-	}
 	if g.NodeState.Get().Stale == "" {
 		return nil
 	}

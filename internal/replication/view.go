@@ -23,10 +23,9 @@ type View struct {
 	Poll   stability.Poll
 	Unsent stability.Unsent
 	// Forks have lately refused links, and Doubts are own heads that no peer has confirmed.
-	Forks  []fork.Fork
-	Doubts []causal.Dot
-	// Keepers are the members whose hashes a state delta waits for.
-	Keepers []causal.MemberID
+	Forks   []fork.Fork
+	Doubts  []causal.Dot
+	Escrows fork.Escrows
 	// Tainted are the members, removed by force, whose edits keep this stale disk apart from a peer.
 	Tainted []causal.MemberID
 	// Cloned says that another process has lately written as this member.
@@ -86,7 +85,7 @@ func (g *Gossip) View() View {
 	v := View{
 		Links: len(g.links), Refused: g.nodeState.Refused, CatchUp: g.catchUp(), NoRoom: g.receiver.NoRoom(),
 		Clock: g.rounds.clock, WatermarkAge: time.Since(g.rounds.watermarkMoved), Lag: g.rounds.lag, Retention: g.tracker.Retention(),
-		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Keepers: g.guard.Awaited(), Unsent: g.unsent(), Poll: g.trust.poll,
+		Forks: g.guard.Forks(), Doubts: g.guard.Doubts(), Escrows: g.guard.Escrows(), Unsent: g.unsent(), Poll: g.trust.poll,
 	}
 	v.Tainted, v.Cloned = g.hearsay.tainted.within(hearsayRounds*g.Round), cloned
 	v.Arrears, v.Wary = g.core.Arrears(), g.tracker.Wary()

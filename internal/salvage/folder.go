@@ -25,6 +25,8 @@ type Source struct {
 	Within string
 	// Forked are the origins that its member had found forked, or had doubted.
 	Forked []causal.Origin
+	// Suspect are dots that may have stood for other edits at whoever removed their versions. Only an escrow has any.
+	Suspect causal.DotSet
 	// Unsure are keys that may only be listed, since the store was converted from release 1.x and may be wrong about them.
 	Unsure []store.Range
 	// Beyond are edits that such a store has, and that its clock does not cover.

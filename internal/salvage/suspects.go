@@ -60,6 +60,11 @@ func (r *run) findSuspects() error {
 		suspects = append(suspects, causal.After(origin, common))
 		r.report.Forked = append(r.report.Forked, members.Name(origin.Member()))
 	}
+	for _, f := range r.folders {
+		for _, dots := range f.Suspect {
+			suspects, r.report.Forked = append(suspects, dots), append(r.report.Forked, members.Name(dots.Origin.Member()))
+		}
+	}
 	slices.Sort(r.report.Forked)
 	r.suspects, r.report.Forked = causal.NewDotSet(suspects...), slices.Compact(r.report.Forked)
 	for _, earlier := range members.Salvages() {

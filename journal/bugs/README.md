@@ -202,6 +202,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Crew7: After a give-up, a tablet deleted the only copy of a save](bug-crew7-tablet-drops-a-given-up-save.md) | 2027-01-09 | Fixed |
 | [Crew8: After a rotation, a tablet that had been another edge never pulled again](bug-crew8-former-token-after-a-rotation.md) | 2027-01-09 | Fixed |
 | [Crew9: An import over a slow line saved nothing](bug-crew9-import-over-a-slow-line.md) | 2027-01-09 | Fixed |
+| [Cuts1: Two linked members never converged, since a state delta waited for hashes](bug-cuts1-a-state-delta-waited-for-hashes.md) | 2027-01-10 | Fixed |
 | [D1 A3: A document's context was cut short in silence](bug-d1-context-cut-short.md) | 2027-01-05 | Fixed |
 | [D10: A small document of counters takes no more increments](bug-d10-too-many-sums.md) | 2027-01-05 | Fixed |
 | [D11: An increment inside an array was stored as text](bug-d11-counter-in-an-array.md) | 2027-01-05 | Fixed |
@@ -345,7 +346,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gantry3: Forced salvages of two folders across a cut bring a deleted value back](bug-gantry3-forced-salvages-undo-a-delete.md) | 2027-01-10 | Fixed |
 | [Gantry3b: Forced salvages across a cut undo a removal that the later one cannot name](bug-gantry3b-a-removal-that-no-folder-can-name.md) | 2027-01-10 | Open |
 | [Gantry4: A log that could not be removed raised `log_unreadable` for good](bug-gantry4-half-removed-log-seems-unreadable.md) | 2027-01-09 | Fixed |
-| [Gantry5: A state delta waits for the absent keepers of a removed member's hashes](bug-gantry5-removed-members-hashes-are-awaited.md) | 2027-01-09 | Open |
+| [Gantry5: A state delta waits for the absent keepers of a removed member's hashes](bug-gantry5-removed-members-hashes-are-awaited.md) | 2027-01-09 | Fixed |
 | [Gantry6: A salvage failed at a store with a bad inode](bug-gantry6-salvage-fails-at-a-bad-store-inode.md) | 2027-01-09 | Fixed |
 | [Gate1: Repeating a finished removal let a retired disk back in](bug-gate1-repeated-removal.md) | 2027-01-09 | Fixed |
 | [Gate2: A revoked token could end an old disk's wait](bug-gate2-revoked-token-ends-a-wait.md) | 2027-01-09 | Fixed |
@@ -675,7 +676,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Rescue3b: An old disk that passes for current can outrank its cluster](bug-rescue3b-accepted-old-disk-outranks.md) | 2027-01-09 | Fixed |
 | [Rescue4: The check of a migration passed a read-only disk, and a restart overstated the lag](bug-rescue4-check-and-lag.md) | 2027-01-09 | Fixed |
 | [Resumed1: A state delta joined two branches while a keeper was out of reach](bug-resumed1-state-delta-joins-two-branches.md) | 2027-01-09 | Fixed |
-| [Resumed1b: A state delta joins two branches between members that keep no hashes of them](bug-resumed1b-state-delta-between-non-keepers.md) | 2027-01-09 | Open |
+| [Resumed1b: A state delta joins two branches between members that keep no hashes of them](bug-resumed1b-state-delta-between-non-keepers.md) | 2027-01-09 | Fixed |
 | [Resumed1c: A state delta joined two branches while a keeper in reach went unasked](bug-resumed1c-keeper-in-reach-goes-unasked.md) | 2027-01-10 | Fixed |
 | [Resumed2: A peer's context of one life removed a write of the other](bug-resumed2-context-of-another-life.md) | 2027-01-09 | Fixed |
 | [Resumed2b: A context of another life removes a write at a member that cannot judge it](bug-resumed2b-context-that-nobody-can-judge.md) | 2027-01-09 | Open |

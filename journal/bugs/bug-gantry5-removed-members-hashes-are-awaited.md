@@ -1,6 +1,6 @@
 # Gantry5: A state delta waits for the absent keepers of a removed member's hashes
 
-2027-01-09. Open. Found by an independent tester, a model, in the area of this round's fixes.
+2027-01-09. Fixed. Found by an independent tester, a model, in the area of this round's fixes.
 
 **How it shows.** Two of five members are down, and a third is removed by force. Of the two that are linked, the one behind says `hashes_awaited` until an absent member returns, expires or is excused (B9, D40). Nothing is lost.
 
@@ -15,4 +15,6 @@ But the same five members were also played with a resume before the removal, and
 
 **Not built.** A state delta could bring the hashes of the edits that it stands for, at four bytes each. That is a new part of the transfer and of its install, which a sender on release 2.0 would still lack.
 
-**Test.** This bug's scene, among the open ones.
+**Fix, 2027-01-10.** The wait has gone, with [Cuts1](bug-cuts1-a-state-delta-waited-for-hashes.md). The state delta goes ahead, and [an escrow](../escrow.md) keeps what it may wrongly remove. All above is how it stood before.
+
+**Test.** This bug's scene, and `TestAStateDeltaWaitsForNoKeeper`.

@@ -1,6 +1,6 @@
 # Resumed1b: A state delta joins two branches between members that keep no hashes of them
 
-2027-01-09. Open. Found by the model that fixed [Resumed1](bug-resumed1-state-delta-joins-two-branches.md), as a case that its fix leaves.
+2027-01-09. Fixed. Found by the model that fixed [Resumed1](bug-resumed1-state-delta-joins-two-branches.md), as a case that its fix leaves.
 
 **How it showed.** In a test of nine members. Two lives of a machine reached two members that are not its keepers. One took a state delta from the other while the rest were cut off. Their clocks were then equal, and each lacked writes of the other life (B8).
 
@@ -25,4 +25,8 @@ This does not cover the heads past the eighth, whose keepers may be in reach. As
 | Look in the records for a dot with two values | The sender leaves out what the asker's clock covers, and a write that has been replaced leaves nothing to compare |
 | Keep the asker's old store for a salvage, until its heads are confirmed | None is known against the loss, but the replicas still differ until a keeper is back. It pins up to a second store after any long absence, and is a new mechanism in the store, the salvage and the disk's budget. It was not built |
 
-**Test.** `TestAStateDeltaBetweenMembersThatKeepNoHashesJoinsNoBranches` is expected to fail.
+**Fix, 2027-01-10.** The last candidate was built after all, as [an escrow](../escrow.md). It is a checkpoint of hard links, which a salvage reads as it does any store, so it needed little that was new. Every gap is then put to its keepers in the background, past the eighth too.
+
+**What stays.** The two replicas are unequal until a keeper is in reach, as the argument above shows that they must be (W9). So the old test, which demanded that they stay apart or agree with nobody else in reach, could be passed only by a wait. Its successor demands that the fork is found once the links are back, and that no write is lost.
+
+**Tests.** `TestAStateDeltaThatJoinsTwoBranchesLosesNoWrite`, `TestAFaultWhileAnEscrowIsTakenLosesNoWrite`.

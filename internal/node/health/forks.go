@@ -37,18 +37,24 @@ func editsInDoubt(f Facts) *Condition {
 			"; if it was resumed from a snapshot of its memory, set its data folder aside, let it refill, and run depot salvage on the folder"}
 }
 
-func hashesAwaited(f Facts) *Condition {
-	switch {
-	case len(f.Keepers) > 0:
-		return &Condition{"hashes_awaited", Warning, "no member in reach can tell whether this member and a peer mean the same edits by their dots, and " + List(f.Keepers) + " may know",
-			"this member takes no state delta from that peer, which could lose writes if a machine was resumed from a snapshot of its memory",
-			"bring them within reach; if no machine was resumed, run depot member excuse against this member"}
-	case len(f.UnjudgedLogs) > 0:
-		return &Condition{"hashes_awaited", Info, "no member in reach can confirm that the edits in " + List(f.UnjudgedLogs) + " are those that the cluster holds",
-			"that log stays, and takes room on the disk",
-			"bring every member within reach; if they are, run depot salvage here, and remove that folder"}
+func writesInEscrow(f Facts) *Condition {
+	if len(f.Suspect) == 0 {
+		return nil
 	}
-	return nil
+	return &Condition{"writes_in_escrow", Critical,
+		"a machine has gone back in time, and removals that meant one of its writes may have taken another under the same dot",
+		"what they took is kept in " + List(f.Suspect) + " in the data folder, and no replica may show it",
+		"run depot salvage here, import what it lists and you want, and then delete that folder"}
+}
+
+func hashesAwaited(f Facts) *Condition {
+	if len(f.Unjudged) == 0 {
+		return nil
+	}
+	return &Condition{"hashes_awaited", Info,
+		"no member in reach can confirm that the edits in " + List(f.Unjudged) + " are those that the cluster holds",
+		"that folder stays, and takes room on the disk; nothing waits for it",
+		"bring every member within reach; if they are, run depot salvage here, and remove that folder"}
 }
 
 func cloned(f Facts) *Condition {

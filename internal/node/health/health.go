@@ -74,8 +74,10 @@ type Facts struct {
 	// Fork is zero unless a link has lately been refused for one. Doubts are own heads that no peer has confirmed.
 	Fork   Fork
 	Doubts []string
-	// Keepers names the members whose hashes a state delta waits for, and UnjudgedLogs the logs that were set aside and wait for some.
-	Keepers, UnjudgedLogs []string
+	// Unjudged names the escrows, and the logs that were set aside, that stay until a keeper of hashes has judged them.
+	Unjudged []string
+	// Suspect names the escrows that wait for a salvage.
+	Suspect []string
 	// Tainted names the members, removed by force, from which a stale disk may have taken edits.
 	Tainted []string
 	// Cloned says that another process has lately written as this member.
@@ -113,7 +115,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

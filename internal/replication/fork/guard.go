@@ -38,10 +38,10 @@ type Options struct {
 	Keepers func(causal.MemberID) []causal.MemberID
 	// AskKeepers has those of them that hold the branch of one head judge earlier heads of its origin.
 	AskKeepers func(ctx context.Context, branch causal.Head, heads []causal.Head) Poll
-	// Patience is how long a state delta first waits for that, since a keeper may be away.
+	// AskAuthor is AskKeepers with only one of them, and so takes a third of the calls.
+	AskAuthor func(ctx context.Context, branch causal.Head, heads []causal.Head) Poll
+	// Patience is how long a state delta waits for that, since a keeper may be away.
 	Patience time.Duration
-	// Excused reports whether a state delta may go on without a keeper's word.
-	Excused func(causal.MemberID) bool
 	// OnFork is told of a fork that was not remembered.
 	OnFork func(Fork)
 	// OnWentBack is told each time that a link is refused for this member's own edits. It must end the other links.
@@ -53,7 +53,7 @@ type Options struct {
 // A Fork says that this member and a peer hold different branches of an origin.
 type Fork struct {
 	Origin causal.Origin
-	// Peer is this member itself if the other branch is in a log that it has set aside. That fork is never forgotten.
+	// Peer is this member itself if the other branch is in an escrow, or a log that it has set aside. That fork is never forgotten.
 	Peer causal.MemberID
 }
 
@@ -64,8 +64,9 @@ type Guard struct {
 
 	mu    sync.Mutex
 	forks map[Fork]time.Time // when each last showed
-	// awaited has when each keeper's silence last refused a state delta.
-	awaited map[causal.MemberID]time.Time
+	// settled has when the gaps that begin at some heads were closed. A returning member shows those to each neighbour.
+	settled map[causal.Head]time.Time
+	escrows Escrows
 	// doubts are own heads that a peer has gone past, and could not judge. Such a head
 	// is either that of a disk image, which is harmless, or the end of a second branch.
 	doubts causal.Clock
@@ -81,7 +82,7 @@ func NewGuard(opts Options) *Guard {
 	return &Guard{
 		Options: opts, self: opts.Replica.Origin().Member(),
 		forks: map[Fork]time.Time{}, doubts: causal.Clock{}, confirmed: map[causal.Origin]bool{},
-		awaited: map[causal.MemberID]time.Time{},
+		settled: map[causal.Head]time.Time{},
 	}
 }
 

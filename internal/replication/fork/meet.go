@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
+	"depotledger.example/depot/internal/storage/disk"
 )
 
 // A Role is one end's part in a meeting.
@@ -125,17 +127,24 @@ func (m *meeting) judge() []causal.Finding {
 			passed = append(passed, h)
 		}
 	}
-	// On a link, a branch that parts further back shows as soon as a replay brings its next batch. A state delta has no such check.
 	var reach uint64
-	if m.role == Caller || m.role == Called {
+	if m.isLink() {
 		reach = replica.RecentEntries
 	}
 	logged := judge.JudgeByLog(passed, reach)
 	for i, h := range heads {
-		findings[i] = max(findings[i], logged[h])
+		finding, searched := logged[h]
+		findings[i] = max(findings[i], finding)
+		// A branch that parts further back shows as soon as a replay brings its next batch, so that is no gap.
+		next := causal.Dot{Origin: h.Origin, Counter: h.Counter + 1}
+		if m.isLink() && !searched && slices.Contains(passed, h) && m.Replica.Log().Holds(next) {
+			findings[i] = causal.Lacked
+		}
 	}
 	return findings
 }
+
+func (m *meeting) isLink() bool { return m.role == Caller || m.role == Called }
 
 func (m *meeting) hearVerdict() error {
 	payload, err := wire.Expect(m.conn, wire.KindVerdict, wire.FrameBytesMax)
@@ -174,15 +183,19 @@ func (m *meeting) conclude() (err error) {
 		m.OnWentBack()
 		return errors.Join(err, wire.RefusedWentBack.Send(m.conn))
 	}
-	if m.role == Asker || m.role == Sender {
+	if !m.isLink() {
 		return m.allowDelta()
+	}
+	// Release 3.0 cannot judge the heads of any member that has been away for some seconds, which is no sign of a gap.
+	if m.Replica.Format().Level() == format.Current {
+		_ = m.keepInEscrow(m.gaps()) // the edits on a full or failed disk must still leave
 	}
 	return nil
 }
 
 // allowDelta weighs the heads that the end which is ahead could not judge. A state delta would join two branches
 // there, and drop writes of both. So an end that knows itself to hold a branch refuses.
-// An asker consults the members that keep the hashes, and keeps those heads.
+// An asker consults the members that keep the hashes, and keeps those heads. Both ends keep an escrow.
 func (m *meeting) allowDelta() error {
 	own := unjudgedAmong(m.own.heads, m.gotten)
 	for _, f := range m.Forks() {
@@ -191,13 +204,18 @@ func (m *meeting) allowDelta() error {
 		}
 	}
 	if m.role != Asker {
+		_ = m.keepInEscrow(m.gaps()) // a full or failed disk must still send
 		return nil
 	}
-	unjudged := slices.Concat(own, unjudgedAmong(m.peer.heads, m.given))
-	if err := m.consultKeepers(unjudged); err != nil {
+	gaps, err := m.consultKeepers(m.gaps())
+	if err != nil {
 		return err
 	}
-	m.noteUnchecked(unjudged)
+	// A store that is too damaged to checkpoint may need this very state delta for its repair.
+	if err := m.keepInEscrow(gaps); err != nil && !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	m.noteUnchecked(slices.Concat(own, unjudgedAmong(m.peer.heads, m.given)))
 	return nil
 }
 

@@ -51,10 +51,6 @@ type State struct {
 	// Unchecked are heads that the replica may go past with nobody having judged them: those that a state delta has passed,
 	// and own ones in a log that was set aside. They are shown to their authors, and own ones to every peer.
 	Unchecked []causal.Head `json:"unchecked,omitempty"`
-	// Pruned has the last dot of each origin whose hash was dropped for its age. Other keepers drop theirs at about the same time.
-	Pruned causal.Clock `json:"pruned,omitempty"`
-	// PrunedKnown says that Pruned has been kept. Release 2.0 and a backup have no such record, and release 1.x had no hashes to prune.
-	PrunedKnown bool `json:"pruned_known,omitempty"`
 	// Forked are the origins that have been found forked here, and own ones that are in doubt, for a salvage of this folder.
 	Forked []causal.Origin `json:"forked,omitempty"`
 	// Explained are the own origins that had edits when the disk last caught up after it was replaced, in order.

@@ -322,7 +322,7 @@ func TestTwoBranchesThatArriveAtOnceOverOpenLinksAreFound(t *testing.T) {
 	})
 }
 
-// No member that the holder meets can judge its head, so a state delta waits for the author, and passes that only if it is excused.
+// No member that the holder meets can judge its head, so a state delta passes that, and the store stays in escrow.
 func TestAHeadThatAStateDeltaHasPassedIsShownToItsAuthor(t *testing.T) {
 	t.Parallel()
 	for _, reverted := range []bool{true, false} {
@@ -344,12 +344,9 @@ func TestAHeadThatAStateDeltaHasPassedIsShownToItsAuthor(t *testing.T) {
 				loseHashes(c, b)
 				isolate(c, a)
 				c.Net.Mend(b, holder)
-				c.Await("the wait", 2*sim.ConvergeRounds, func() bool { return has(holder, "hashes_awaited") })
-				c.Rounds(4 * sim.ConvergeRounds)
-				check(c, holder.Status().Repair.StateDeltas == 0 && has(holder, "hashes_awaited"), "it has stopped waiting for the author")
-				holder.Want("first", "x")
-				c.Must(holder.Node().Excuse([]string{a.Name}))
 				c.Await("a state delta", 2*sim.ConvergeRounds, func() bool { return holder.Status().Repair.StateDeltas > 0 })
+				c.Rounds(4 * sim.ConvergeRounds)
+				check(c, inEscrow(holder) && has(holder, "hashes_awaited"), "it keeps no escrow, or does not say so")
 				restart(c, holder)
 
 				c.Net.Mend(a, holder)
@@ -358,6 +355,7 @@ func TestAHeadThatAStateDeltaHasPassedIsShownToItsAuthor(t *testing.T) {
 				state, err := nodestate.Load(holder.Disk.FS(), sim.DataDir)
 				c.Must(err)
 				check(c, len(state.Get().Unchecked) > 0 == reverted, "it keeps the heads %v", state.Get().Unchecked)
+				check(c, inEscrow(holder) == reverted, "whether it still keeps the escrow is wrong")
 			})
 		})
 	}

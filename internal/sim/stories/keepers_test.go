@@ -10,13 +10,13 @@ import (
 	"depotledger.example/depot/internal/sim"
 )
 
-func TestAStateDeltaDoesNotWaitForAKeeperInVain(t *testing.T) {
+func TestAStateDeltaWaitsForNoKeeper(t *testing.T) {
 	t.Parallel()
 	for name, s := range map[string]struct{ pruned, removed, expired, fifth bool }{
 		"the hashes were pruned": {pruned: true}, "the keeper was removed": {removed: true}, "the asker has expired": {expired: true},
-		"the hashes were pruned, and a fifth member is away":    {pruned: true, fifth: true},
-		"the keeper was removed, and a fifth member is excused": {removed: true, fifth: true},
-		"the asker has expired, and a fifth member is away":     {expired: true, fifth: true},
+		"the hashes were pruned, and a fifth member is away": {pruned: true, fifth: true},
+		"the keeper was removed, and a fifth member is away": {removed: true, fifth: true},
+		"the asker has expired, and a fifth member is away":  {expired: true, fifth: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -62,10 +62,7 @@ func TestAStateDeltaDoesNotWaitForAKeeperInVain(t *testing.T) {
 					c.Await("the removal", 3*sim.ConvergeRounds, remove(c, a, b, true))
 				}
 				away.PowerCut()
-				if c.Heal(); s.removed && s.fifth {
-					c.Await("the wait", 3*sim.ConvergeRounds, func() bool { return has(asker, "hashes_awaited") })
-					c.Must(asker.Node().Excuse([]string{away.Name}))
-				}
+				c.Heal()
 				c.Await("the asker to catch up", 3*sim.ConvergeRounds, func() bool { return c.Level(a, asker) })
 				check(c, s.expired || asker.Status().Repair.StateDeltas > 0, "it needed no state delta")
 			})
@@ -105,9 +102,6 @@ func TestAKeeperThatCannotBeCalledIsAskedThroughOthers(t *testing.T) {
 				c.Net.SetUncallable(keeper, true)
 				c.Heal()
 				c.Await("the keeper's verdict", 3*sim.ConvergeRounds, func() bool {
-					if has(asker, "hashes_awaited") {
-						_ = asker.Node().Excuse([]string{away.Name}) // which may have been done already
-					}
 					return c.Level(sender, asker) || has(asker, "dots_used_twice")
 				})
 				check(c, c.Level(sender, asker) != forked, "the asker has taken %d state deltas", asker.Status().Repair.StateDeltas)

@@ -36,19 +36,6 @@ func TestABackupThatHoldsAPeersUnknownOriginDoesNotStopThatPeer(t *testing.T) {
 	})
 }
 
-func TestAStateDeltaBetweenMembersThatKeepNoHashesJoinsNoBranches(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Resumed1b", `their records differ`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 9, LogLimit: tinyLog}, func(c *sim.Cluster) {
-			_, others := keepersOf(c, c.Members[0])
-			twoHalves(c, [2]life{{"first", 0, 100}, {"second", 600, 20}}, [2][]*sim.Member{others[:1], others[1:2]})
-			c.Net.Mend(others[0], others[1])
-			c.Rounds(3 * sim.ConvergeRounds)
-			check(c, !c.Level(others[:2]...) || others[0].ShowsSame(others[1]), "their clocks are equal, and their records differ")
-		})
-	})
-}
-
 func TestARestoredMemberTakesNoTokenThatItHadRevoked(t *testing.T) {
 	t.Parallel()
 	bugtest.ExpectFailure(t, "Resumed7", `it takes the token`, func(t *testing.T) {

@@ -36,7 +36,6 @@ type HashHistory struct {
 	cached   map[causal.Dot]*hashRun // the latest run of some pages, by pageStart
 	order    []causal.Dot            // cached's keys, the oldest first
 	unpruned int64                   // bytes added since the last Prune
-	pruned   causal.Clock            // is replaced, and never changed
 }
 
 // A hashRun has a slot for each of some consecutive edits of one origin. The slot
@@ -246,23 +245,17 @@ func (t *HashHistory) Prune(ctx context.Context, before time.Time, commit func(*
 	for w.Seek([]byte{tableHashes}, []byte{tableHashes + 1}); w.Valid() && ctx.Err() == nil; w.Next() {
 		run, saved := parseHashRun(w.Key(), w.Value())
 		bytes := int64(len(w.Key()) + len(w.Value()))
-		runs, excess = append(runs, storedRun{first: run.first, through: run.next() - 1, saved: saved.Unix(), bytes: bytes}), excess+bytes
+		runs, excess = append(runs, storedRun{first: run.first, saved: saved.Unix(), bytes: bytes}), excess+bytes
 		yield()
 	}
 	if err := errors.Join(w.Close(), ctx.Err()); err != nil {
 		return err
 	}
 	last, ofLast := lastToDrop(runs, excess, yield)
-	b, pruned := t.s.NewBatch(), t.Pruned().Clone()
-	defer func() {
-		t.s.mu.Lock()
-		defer t.s.mu.Unlock()
-		t.pruned = pruned
-	}()
+	b := t.s.NewBatch()
 	for i, run := range runs {
 		if run.saved < last || run.saved == last && ofLast > 0 || time.Unix(run.saved, 0).Before(before) {
 			b.setOnce(dotKey(tableHashes, run.first), nil)
-			pruned.Raise(causal.Dot{Origin: run.first.Origin, Counter: run.through})
 		}
 		if run.saved == last {
 			ofLast -= run.bytes
@@ -278,16 +271,8 @@ func (t *HashHistory) Prune(ctx context.Context, before time.Time, commit func(*
 	return nil
 }
 
-// Pruned returns the last dot of each origin whose hash has been pruned since the store was opened. It must not be changed.
-func (t *HashHistory) Pruned() causal.Clock {
-	t.s.mu.Lock()
-	defer t.s.mu.Unlock()
-	return t.pruned
-}
-
 // A storedRun is what Prune needs of a hashRun in the table.
 type storedRun struct {
-	through      uint64
 	first        causal.Dot
 	saved, bytes int64 // saved is in Unix seconds
 }

@@ -1,0 +1,45 @@
+# Keep an escrow, and never wait for a hash
+
+2027-01-10. In force.
+
+**The problem.** A removal names its versions by their dots, and [a resumed machine](forks.md) may have used those twice. Only the few members that keep an origin's hashes can tell.
+Release 3.0 had a state delta wait for them in some cases, and went on in the rest. The wait stopped sound members from converging ([Cuts1](bugs/bug-cuts1-a-state-delta-waited-for-hashes.md)), and the rest lost writes ([Resumed1b](bugs/bug-resumed1b-state-delta-between-non-keepers.md)).
+
+## Can two lives be kept from sharing a dot?
+
+No. With its clocks frozen and its link cut, a resumed machine differs from its other life only in the requests that it gets. So only a name that depends on each write would do.
+
+| option | why not |
+| --- | --- |
+| An origin for each write, connection or minute | Every clock grows. Any origin that spans two writes can still fork between them. |
+| Counters that step by a hash of the write | It makes one dot exact. A context and a clock name ranges, which would still cover the other life, and every count of edits is a difference of counters. |
+| Every member keeps every hash, and a state delta brings them | 360 MB an hour at full load, by arithmetic, in each store and in each state delta. Any bound on that leaves the same choice beyond it. |
+| Compare the two ends' records where the hashes are missing | A write that has been replaced leaves nothing to compare. It finds most forks, and cannot be relied on. |
+
+So a member without the hash must wait, guess, or keep what it may be wrong to drop. Only the last keeps promises 2 and 4 together.
+
+## The decision
+
+When a meeting leaves a *gap*, which is a head that the end ahead can neither judge nor replay from, each end checkpoints its store before any edit passes (R32). It then asks the keepers in the background, the author first.
+
+| the keepers say | the escrow |
+| --- | --- |
+| that one head leads to the other | is removed |
+| that it does not | stays for a salvage, which reads it as it does any store. The member says `writes_in_escrow` |
+| nothing, since some are away | stays. The member says `hashes_awaited`, which is only information |
+| that none has the hash any longer | is removed, since nobody can ever tell |
+
+| what to keep | for | against |
+| --- | --- | --- |
+| Only the versions that a state delta removes | It takes room in proportion to the risk | Every join must look for them, and write them, at every long return. A salvage would need a new kind of source. The watermark cannot narrow them: reports compare counters, so a head of the wrong branch is stable a round after the link opens |
+| The log | Nothing to build | It has turned over, or no state delta would be needed |
+| **A checkpoint** | Hard links, and no work for each record | It pins the tables that compaction replaces, up to a second store, for as long as the keepers are away |
+
+**Wrong guess.** The first version took the escrow at the asker, just before the install. Its first test lost a write all the same. The link had opened earlier, and had brought an edit which replaced the other life's write under the same dot.
+The asker's backlog does that to the end that is ahead, too. So the escrow is taken at the meeting, by both ends.
+
+## What it costs
+
+Nothing for an edit. A member that returns after its peers' logs have turned over costs each of its neighbours a flush, and a question to each origin's author, one at a time. That has not been measured among 600 members.
+A link takes no escrow until the cluster is at level 4, since release 3.0 cannot judge the heads of any member that has been away for a few seconds. A state delta always does.
+A full or damaged disk may be unable to keep one, and its edits must leave all the same. Only the asker of a state delta stops for want of room.
