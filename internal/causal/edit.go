@@ -29,6 +29,9 @@ type Edit struct {
 	Carried Counts
 	// Author, unless it is empty, stands in for the batch's. Only a salvage sets it, whose batch has the writes of many.
 	Author string
+	// Terms say what the edit does to the indexes. Only package index looks inside them, and no record keeps them.
+	// They are made at level 4 alone, and hold for no other edit than the one that they were made for.
+	Terms []byte
 }
 
 // An Effect is what an edit does to a version that it waits for.
@@ -93,6 +96,7 @@ const (
 	editMaking // and the next bit
 	_
 	editAuthor
+	editTerms
 	editFlagsEnd
 )
 
@@ -100,7 +104,11 @@ const (
 func (e *Edit) AppendExtras(b []byte) []byte {
 	b = codec.AppendUint(b, flag(e.Tombstone, editTombstone)|flag(e.Contested, editContested)|flag(e.Versionless, editVersionless)|
 		flag(len(e.Sums) > 0, editSums)|flag(len(e.Offsets) > 0, editOffsets)|flag(len(e.Bans) > 0, editBans)|
-		flag(len(e.Carried) > 0, editCarried)|uint64(e.Making)*editMaking|flag(e.Author != "", editAuthor))
+		flag(len(e.Carried) > 0, editCarried)|uint64(e.Making)*editMaking|flag(e.Author != "", editAuthor)|
+		flag(len(e.Terms) > 0, editTerms))
+	if len(e.Terms) > 0 {
+		b = codec.AppendBytes(b, e.Terms)
+	}
 	if len(e.Sums) > 0 {
 		b = e.Sums.Append(b)
 	}
@@ -124,7 +132,12 @@ func (e *Edit) ReadExtras(r *codec.Reader) {
 	flags := r.Uint()
 	e.Tombstone, e.Contested, e.Versionless = flags&editTombstone != 0, flags&editContested != 0, flags&editVersionless != 0
 	e.Making = Making(flags % editAuthor / editMaking)
-	if flags&^(editTombstone|editContested|editVersionless) != 0 {
+	if flags&editTerms != 0 {
+		if e.Terms = r.Bytes(); len(e.Terms) == 0 {
+			r.Fail()
+		}
+	}
+	if flags&^(editTombstone|editContested|editVersionless|editTerms) != 0 {
 		moved := *r // to the heap, which would cost every edit an allocation if r itself went there
 		e.readLists(&moved, flags)
 		*r = moved
@@ -162,6 +175,9 @@ func SkipExtras(r *codec.Reader) []byte {
 	new(Edit).ReadExtras(r)
 	return rest[:len(rest)-len(r.Rest())]
 }
+
+// OnlyTerms reports whether what AppendExtras wrote has terms, and no flag or other part.
+func OnlyTerms(extras []byte) bool { return codec.NewReader(extras).Uint() == editTerms }
 
 // editBytes is the least that an encoded edit takes.
 const editBytes = 5

@@ -24,6 +24,8 @@ type Write struct {
 	ValuesMax int // that a field may have before another is refused
 	// Check, unless it is nil, is given the document as the patch would leave it, and may refuse the write.
 	Check func(doc []byte) error
+	// ShowResult says that the caller will ask the document for its fields as the edit leaves them.
+	ShowResult bool
 
 	Origin   causal.Origin    // that the edit will have
 	Frontier *causal.Frontier // at the record's moment
@@ -53,7 +55,7 @@ func (d Drafted) Answer(dot causal.Dot) causal.Answer {
 // Size returns about how many bytes the edit takes beside its patch. Its bans and counts spell out whole paths,
 // and so can be a hundred times as long as that. It does not depend on any amount.
 func (d Drafted) Size() int {
-	size := 0
+	size := len(d.Edit.Terms)
 	for _, a := range d.Edit.Awaits {
 		size += causal.AwaitedBytes + len(a.Cut)
 	}
@@ -94,7 +96,7 @@ type draft struct {
 	own  causal.Tally // what the edit adds to its writer's context
 }
 
-// Prepare drafts the edit that a write makes. Afterwards d is of no further use.
+// Prepare drafts the edit that a write makes. Afterwards d is of no further use, except for Field if w.ShowResult is set.
 func (d *Document) Prepare(w Write) (Drafted, error) {
 	text := w.Patch
 	if text == nil {
@@ -133,7 +135,7 @@ const firstBytesMax = 8 << 10
 // replaces nothing and meets nothing. Its edit is then that of an empty object, so it is not parsed.
 func (d *Document) fieldsToDraft(w Write, text []byte) ([]field, error) {
 	first := d.record.Empty() && w.Context.Empty() && len(w.Context.Markers) == 0
-	if first && w.Checked && w.Check == nil && w.Patch != nil && len(text) <= firstBytesMax &&
+	if first && w.Checked && w.Check == nil && !w.ShowResult && w.Patch != nil && len(text) <= firstBytesMax &&
 		bytes.IndexByte(text, '$') < 0 && !bytes.Contains(text, []byte(`\u0024`)) {
 		return []field{{kind: kindMarker}}, nil
 	}
@@ -231,7 +233,7 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		answer = d.kernel.Answer(d.sawCounters() && !d.metUnseen)
 	}
 	mayEmptyElsewhere := d.EditOnly && d.removesElsewhere()
-	if d.Check == nil && !mayEmptyElsewhere && d.beginsSmall() {
+	if d.Check == nil && !d.ShowResult && !mayEmptyElsewhere && d.beginsSmall() {
 		return answer, d.checkHeader()
 	}
 	if !d.edit.Versionless {

@@ -13,7 +13,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// A PartID names one part of one version.
+// A PartID names one part of one version. The parts of a write that is being drafted have the zero dot.
 type PartID struct {
 	Dot    causal.Dot
 	Number int
@@ -31,8 +31,17 @@ type Field struct {
 	Unknown bool
 }
 
+// NoteUnreadable says that an empty patch has stood in for one that could not be read.
+func (d *Document) NoteUnreadable() { d.unread = true }
+
+// Ordinary reports whether d was read whole, and has no ban or remaking. Any replica that has had the same edits
+// of a field then has the same parts there, and the next edit does the same to them.
+func (d *Document) Ordinary() bool {
+	return !d.partial && !d.unread && !d.HasBans() && !slices.ContainsFunc(d.versions, (*version).Remade)
+}
+
 func (d *Document) field(path string) Field {
-	f := Field{Plain: !d.HasBans() && !slices.ContainsFunc(d.versions, (*version).Remade)}
+	f := Field{Plain: d.Ordinary()}
 	if n := d.nodes[path]; n.present() {
 		for _, v := range n.values {
 			f.Values = append(f.Values, v.JSON)
@@ -42,9 +51,14 @@ func (d *Document) field(path string) Field {
 				f.Names = append(f.Names, pointerUnescaper.Replace(child.path[len(path)+1:]))
 			}
 		}
-		f.Plain = f.Plain && n.object == nil && n.counter == nil && len(n.parts) == 1
-		if f.Plain {
-			f.Holder = n.parts[0].id()
+		live := 0
+		for _, p := range n.parts {
+			if !p.dead {
+				live, f.Holder = live+1, p.id()
+			}
+		}
+		if f.Plain = f.Plain && n.object == nil && n.counter == nil && live == 1; !f.Plain {
+			f.Holder = PartID{}
 		}
 	}
 	for anchor, above := Anchor(path), parent(path); len(above) >= len(anchor); above = parent(above) {

@@ -36,6 +36,7 @@ type Document struct {
 	bases    []*part // that findBases has taken from the patches which were left out
 	err      error   // as in Err
 	unsure   bool
+	unread   bool                      // as in NoteUnreadable
 	rest     iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all
 }
 

@@ -39,6 +39,9 @@ func (eng *Engine) newGroup() *group {
 	return g
 }
 
+// OnBatch sets the one function that is shown each batch as it is applied, with the write lock.
+func (eng *Engine) OnBatch(note func(*causal.Batch)) { eng.onBatch.Store(&note) }
+
 // add delivers a Ready batch. Only this replica's own writes have a note.
 func (g *group) add(b *causal.Batch, encoded, note []byte) {
 	if last := g.eng.history.listed(b.First.Origin); b.First.Counter <= last {
@@ -66,6 +69,9 @@ func (g *group) add(b *causal.Batch, encoded, note []byte) {
 			g.writes.Retire(retirement)
 			g.retires = append(g.retires, retirement)
 		}
+	}
+	if note := g.eng.onBatch.Load(); note != nil {
+		(*note)(b)
 	}
 	head := causal.Head{Dot: b.Last(), Digest: b.Hash}
 	*g.eng.history.tips.At(head.Origin) = tip{head.Counter, head.Digest}

@@ -124,7 +124,7 @@ func (d *Decoder) readEdit(plain []byte, r *codec.Reader) []byte {
 		plain = copyDetail(append(d.readDot(r, flags>>causal.EffectBits).Append(plain), byte(effect)), r, effect)
 	}
 	if flags&editExtras != 0 {
-		plain = append(plain, causal.SkipExtras(r)...)
+		plain = append(plain, d.terms.restore(causal.SkipExtras(r))...)
 	} else {
 		plain = append(plain, 0)
 	}

@@ -177,7 +177,7 @@ func (e *Encoder) appendEdit(frame []byte, r *codec.Reader, lend bool) []byte {
 	frame[at] |= keyFlags
 	frame = append(frame, awaits...)
 	if flags&editExtras != 0 {
-		frame = append(frame, extras...)
+		frame = e.terms.append(frame, extras)
 	}
 	if lend && len(value) >= loanBytesMin {
 		frame = codec.AppendUint(frame, len(value))

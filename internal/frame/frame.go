@@ -64,6 +64,7 @@ type past struct {
 	latest  source // of the last batch
 	key     lastKey
 	head    [headBytes]byte
+	terms   shortTerms
 }
 
 // reset forgets all, and keeps the memory.

@@ -30,7 +30,7 @@ func (db *DB) WriteBatch(ctx context.Context, arrived timegap.Gaps, b *causal.Ba
 	defer db.eng.Leave()
 	keys := make([]string, len(b.Edits))
 	for i := range keys {
-		keys[i] = b.Edits[i].Key
+		keys[i], b.Edits[i].Terms = b.Edits[i].Key, nil // a salvage may have copied them from another edit
 	}
 	// A write that was drafted under a key's lock must be this origin's next edit
 	// of the key, or the context of its answer would cover this batch's too.

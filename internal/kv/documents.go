@@ -89,6 +89,7 @@ func (d documents) mergeIn(ctx context.Context, scratch *document.Scratch, op Op
 		first = first.Settle(d.db.eng.StableFrontier().Stable)
 	}
 	var last causal.Version
+	unreadable := false
 	doc, err := scratch.Merge(first, func(v causal.Version) ([]byte, error) {
 		for patches.Valid() && patches.Head().Dot != v.Dot {
 			patches.Next()
@@ -102,6 +103,7 @@ func (d documents) mergeIn(ctx context.Context, scratch *document.Scratch, op Op
 		patch, err := d.db.values.Of(op.Key, v)
 		if last = v; op.Delete && op.Context.Seen.Has(v.Dot) {
 			if errors.Is(err, envelope.ErrUndecodable) || err == nil && !document.Parses(patch) {
+				unreadable = true
 				return []byte("{}"), nil
 			}
 		}
@@ -112,6 +114,9 @@ func (d documents) mergeIn(ctx context.Context, scratch *document.Scratch, op Op
 	}
 	if err = cmp.Or(heads.Err(), err); err != nil {
 		return err
+	}
+	if unreadable {
+		doc.NoteUnreadable()
 	}
 	if heads.Valid() {
 		doc.LeaveOut(heads.All())
@@ -188,7 +193,7 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 		validation = newValidation(op)
 		write.Check = validation.run
 	}
-	drafted, err := doc.Prepare(write)
+	drafted, err := d.db.draftDocument(op.Key, doc, write)
 	if validation != nil {
 		drafted.Work += int(validation.work)
 	}

@@ -67,6 +67,7 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 		p.edit.Key, p.edit.Value = op.Key, b.Edits[i].Value
 		p.edit.Contested = p.edit.Contested || req.Behind
 		b.Edits[i], answers[i] = p.edit, answer{p.answer(b.Dot(i)), p.siblings}
+		db.sealTerms(&b.Edits[i], frontier)
 		if op.implied { // a retry will not have that context
 			answers[i].Answer = causal.Answer{Context: answers[i].To(op.Context), Whole: true}
 		}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"math"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -46,6 +47,7 @@ type DB struct {
 	watchedKeys  *keyLocks
 	shapes       shapeCache
 	retryLookups *semaphore.Weighted
+	annotator    atomic.Pointer[Annotator]
 }
 
 // New returns a DB that lets its clients give a key, or a field, up to siblingsMax values.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/envelope"
 )
@@ -14,7 +15,9 @@ const runEdits, runBytes = 64, 12 << 10
 // A Run is some batches from the log, parsed ahead for a view that decodes most values. Those are
 // decoded together, in about half the time, so that DB.Decode has nothing left to do. One goroutine at a time may use it.
 type Run struct {
-	Batches  []RunBatch // they and their values last until Reset
+	Batches []RunBatch // they and their values last until Reset
+	// Keys, unless it is nil, makes the edits' keys. A caller that sets it should clone those that it keeps.
+	Keys     *codec.Texts
 	expander *envelope.Expander
 }
 
@@ -40,7 +43,7 @@ func (r *Run) Read(events []engine.Event, skip func(batch []byte) bool) (n int, 
 		}
 		grown := slices.Grow(r.Batches, 1)[:len(r.Batches)+1]
 		b := &grown[len(r.Batches)]
-		if err := b.View(encoded, nil); err != nil {
+		if err := b.View(encoded, r.Keys); err != nil {
 			if b.Reset(); n == 0 {
 				return 0, err
 			}
@@ -53,10 +56,15 @@ func (r *Run) Read(events []engine.Event, skip func(batch []byte) bool) (n int, 
 
 // Expand decodes ahead the values of the wanted keys. DB.Decode gives the same for a value whether or not it has.
 func (r *Run) Expand(wanted func(key string) bool) {
+	r.ExpandEdits(func(e *causal.Edit) bool { return wanted(e.Key) })
+}
+
+// ExpandEdits is Expand for a caller that chooses by more than the key.
+func (r *Run) ExpandEdits(wanted func(*causal.Edit) bool) {
 	for i := range r.Batches {
 		edits := r.Batches[i].Edits
 		for j := range edits {
-			if wanted(edits[j].Key) {
+			if wanted(&edits[j]) {
 				r.expander.Add(&edits[j].Value)
 			}
 		}

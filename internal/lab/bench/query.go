@@ -64,10 +64,11 @@ type queryRun struct {
 	member *cluster.Member // the real one
 	client *client.Client
 
-	mu    sync.Mutex // guards the next three
-	truth truth
-	fed   int // edits
-	saves report.Times
+	mu      sync.Mutex // guards the next four
+	patcher *seed.Patcher
+	truth   truth
+	fed     int // edits
+	saves   report.Times
 
 	bare, building, indexed, queried, counting phase
 
@@ -119,13 +120,13 @@ func (q *queryRun) takeOver(m *cluster.Member) (*node.Node, error) {
 // load runs the phases beside the edits.
 func (q *queryRun) load(ctx context.Context, neighbour *node.Node) error {
 	const neighbourID = 1
-	patcher := seed.NewPatcher(q.plan.Catalog, neighbourID, q.bench.Depots)
+	q.patcher = seed.NewPatcher(q.plan.Catalog, neighbourID, q.bench.Depots)
 	group, ctx := errgroup.WithContext(ctx)
 	loaded, stop := context.WithCancel(ctx)
 	q.plan.Start = time.Now()
 	for _, endless := range []script{
 		q.save,
-		func(ctx context.Context) error { return q.feed(ctx, neighbour, patcher) },
+		func(ctx context.Context) error { return q.feed(ctx, neighbour) },
 		func(ctx context.Context) error { return syncOften(ctx, neighbour) },
 	} {
 		group.Go(func() error {
@@ -141,15 +142,16 @@ func (q *queryRun) load(ctx context.Context, neighbour *node.Node) error {
 }
 
 // feed gives the neighbour the other depots' edits as they fall due.
-func (q *queryRun) feed(ctx context.Context, neighbour *node.Node, patcher *seed.Patcher) error {
+func (q *queryRun) feed(ctx context.Context, neighbour *node.Node) error {
 	const editsMax = 1000
 	for load.Sleep(ctx, feedEvery) == nil {
 		var batches [][]byte
 		q.mu.Lock()
+		q.patcher.Hear(neighbour.Replica().Clock())
 		for due := int(q.plan.Now().Seconds() * q.Rate); q.fed < due && len(batches) < editsMax; q.fed++ {
-			record, patch := patcher.Draw()
+			record, patch := q.patcher.Draw()
 			q.truth.note(q.fed, record, patch)
-			batches = append(batches, patcher.Make(record, patch))
+			batches = append(batches, q.patcher.Make(record, patch))
 		}
 		q.mu.Unlock()
 		if tally, err := neighbour.Replica().Deliver(context.WithoutCancel(ctx), batches); tally.Delivered != len(batches) {
@@ -243,8 +245,11 @@ func (q *queryRun) build(specs []client.IndexSpec) script {
 				return err
 			}
 		}
-		for {
+		for first := true; ; first = false {
 			indexes, err := q.client.Indexes(ctx)
+			if first {
+				q.annotate(indexes)
+			}
 			if err != nil || !slices.ContainsFunc(indexes, func(i client.Index) bool { return !i.Ready() }) {
 				return err
 			} else if err := load.Sleep(ctx, q.Round/2); err != nil {
@@ -252,6 +257,17 @@ func (q *queryRun) build(specs []client.IndexSpec) script {
 			}
 		}
 	}
+}
+
+// annotate has the other depots' edits carry terms for some indexes.
+func (q *queryRun) annotate(indexes []client.Index) {
+	var declarations []index.Declaration
+	for _, ix := range indexes {
+		declarations = append(declarations, index.Declaration(ix.IndexSpec))
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.patcher.Annotate(declarations)
 }
 
 // keep notes an answer that has just come, to be checked once the load has ended. It needs mu.

@@ -56,6 +56,7 @@ type Feeder struct {
 	workers sync.WaitGroup
 	failed  chan error
 	models  models
+	terms   *annotator
 
 	mu    sync.Mutex
 	clock causal.Clock // covers what has been queued for the member, or heard from it
@@ -71,10 +72,10 @@ func Start(ctx context.Context, config Config) (*Feeder, error) {
 	}
 	f := &Feeder{
 		Config: config, clock: config.Seeded.Clock.Clone(), failed: make(chan error, len(config.Dirs)+1),
-		outlets: map[causal.MemberID]*peer{}, relays: load.NewHistogram(),
+		outlets: map[causal.MemberID]*peer{}, relays: load.NewHistogram(), terms: newAnnotator(config.Seeded.Clock),
 	}
 	for i := range f.models {
-		f.models[i] = newModel(config.Catalog, config.Seeded)
+		f.models[i] = newModel(config.Catalog, config.Seeded, f.terms)
 	}
 	for i, dir := range f.Dirs {
 		p, err := dial(ctx, dir, f.Real)
@@ -147,6 +148,7 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 		return nil
 	}
 	f.clock.Raise(b.Last())
+	f.terms.note(b)
 	return f.models.hear(b)
 }
 
@@ -155,6 +157,9 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *client.Client) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := f.terms.learn(ctx, member); err != nil {
+		return err
+	}
 	// Go would let the drafters keep every processor for 10 ms at a time, and the crews' wait for one would count as the member's.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(f.models)))
 	f.mu.Lock()

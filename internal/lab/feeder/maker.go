@@ -63,6 +63,7 @@ func (f *Feeder) makeStream(ctx context.Context, plan load.Plan, rate float64, s
 			if m.Follows = hashes[m.First.Origin]; m.First.Counter == 1 {
 				m.Follows = causal.FirstLink(m.First.Origin)
 			}
+			f.terms.seal(&m.Batch)
 			m.encoded = m.Append(make([]byte, 0, 192))
 			hashes[m.First.Origin] = causal.HashOf(m.encoded)
 		}

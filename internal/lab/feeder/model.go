@@ -27,6 +27,7 @@ type model struct {
 	sync.Mutex
 	catalog  records.Catalog
 	seeded   *seed.Contents
+	terms    *annotator
 	codec    *envelope.Codec
 	frontier *causal.Frontier
 	edited   map[records.Key]string // encoded changes
@@ -42,9 +43,9 @@ func (ms *models) of(key records.Key) *model {
 	return ms[uint64(key)*0x9e3779b97f4a7c15>>32%uint64(len(ms))]
 }
 
-func newModel(catalog records.Catalog, seeded *seed.Contents) *model {
+func newModel(catalog records.Catalog, seeded *seed.Contents, terms *annotator) *model {
 	return &model{
-		catalog: catalog, seeded: seeded, edited: map[records.Key]string{},
+		catalog: catalog, seeded: seeded, terms: terms, edited: map[records.Key]string{},
 		codec:    envelope.NewCodec(func(envelope.ID) (*envelope.Dictionary, error) { return seeded.Dictionary, nil }),
 		frontier: &causal.Frontier{Cover: causal.Cover{Clock: seeded.Clock.Clone()}, Watermark: seeded.Watermark},
 	}
@@ -95,7 +96,9 @@ func (m *model) draft(origin causal.Origin, key records.Key, id records.ID, dele
 		if err != nil {
 			return e, err
 		}
-		drafted, err := doc.Prepare(document.Write{Patch: value, Context: doc.Context(m.frontier), ValuesMax: math.MaxInt32, Origin: origin, Frontier: m.frontier})
+		drafted, err := m.terms.product.Draft(document.Prefix+e.Key, doc, document.Write{
+			Patch: value, Context: doc.Context(m.frontier), ValuesMax: math.MaxInt32, Origin: origin, Frontier: m.frontier,
+		})
 		if err != nil {
 			return e, err
 		}

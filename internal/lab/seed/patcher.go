@@ -34,6 +34,7 @@ type Patcher struct {
 	holders    [][fieldCount]holder
 	stamps     []int64          // of the edits, by serial
 	sums       map[[2]int32]int // of the increments, by document and origin
+	terms      patcherTerms
 }
 
 // NewPatcher returns one for the documents that Write has seeded. It writes as so many origins of one member.
@@ -42,6 +43,8 @@ func NewPatcher(catalog records.Catalog, member causal.MemberID, origins int) *P
 		catalog: catalog, random: rand.New(rand.NewPCG(catalog.Seed, 2)), dictionary: train(catalog), codec: envelope.NewCodec(nil),
 		holders: make([][fieldCount]holder, catalog.Records), stamps: []int64{writtenAt}, sums: map[[2]int32]int{},
 	}
+	p.terms.values, p.terms.frontier.Clock = map[[2]int32]string{}, causal.Clock{}
+	p.Annotate(nil)
 	for range origins {
 		origin := causal.NewOrigin(member, p.random.Uint64())
 		p.origins, p.follows = append(p.origins, origin), append(p.follows, causal.FirstLink(origin))
@@ -81,7 +84,9 @@ func (p *Patcher) Make(record int, patch []byte) []byte {
 	slices.SortFunc(edit.Awaits, func(a, b causal.Awaited) int { return a.Dot.Compare(b.Dot) })
 
 	p.stamps = append(p.stamps, max(time.Now().UnixMilli(), p.stamps[serial-1]))
-	encoded := causal.Batch{First: p.dot(record, serial), Time: p.stamps[serial], Edits: []causal.Edit{edit}, Follows: p.follows[turn]}.Append(nil)
+	batch := causal.Batch{First: p.dot(record, serial), Time: p.stamps[serial], Edits: []causal.Edit{edit}, Follows: p.follows[turn]}
+	p.annotate(&batch, record, patch)
+	encoded := batch.Append(nil)
 	p.follows[turn] = causal.HashOf(encoded)
 	return encoded
 }

@@ -29,6 +29,7 @@ import (
 var (
 	benchDocuments = flag.Int("documents", 200_000, "in BenchmarkIndexes")
 	benchEdits     = flag.Int("edits", 100_000, "in each round of BenchmarkIndexes")
+	benchTerms     = flag.Bool("terms", true, "whether edits carry terms, in BenchmarkIndexes")
 	benchRounds    = flag.Int("rounds", 3, "of the lab's patches, in BenchmarkIndexes")
 )
 
@@ -50,9 +51,16 @@ func BenchmarkIndexes(tb *testing.B) {
 	for _, fields := range [][]string{{"/status"}, {"/odometer"}, {"/depot"}} {
 		b.measure(fmt.Sprint("build ", fields), b.catalog.Records, func() { b.build(fields) })
 	}
+	var declarations []index.Declaration
 	for _, s := range b.indexes.Statuses() {
+		declarations = append(declarations, s.Declaration)
 		fmt.Printf("%-28s %6.1f bytes a document\n", fmt.Sprint("disk ", s.Fields), float64(s.Bytes)/float64(b.catalog.Records))
 	}
+	if *benchTerms {
+		b.patcher.Hear(b.replica.Clock())
+		b.patcher.Annotate(declarations)
+	}
+	b.follow("to warm up", *benchEdits, nil)
 	b.follow("no indexed field", *benchEdits/4, func(n int) string { return fmt.Sprintf(`{"job":"%d","note":"pad worn"}`, n) })
 	b.follow("one indexed field", *benchEdits/4, func(n int) string { return fmt.Sprintf(`{"job":"%d","odometer":%[1]d}`, n) })
 	b.follow("three indexed fields", *benchEdits/4, func(n int) string {
@@ -149,7 +157,10 @@ func (b *bench) follow(what string, edits int, patch func(n int) string) {
 		}
 		must(b, b.replica.Store().Flush(b.Context()))
 	})
+	carried, lookedUp := b.indexes.Edits()
 	b.measure(what, edits, b.flush)
+	carriedNow, lookedUpNow := b.indexes.Edits()
+	fmt.Printf("%28s %9d carried their rows, and %d needed a read\n", "", carriedNow-carried, lookedUpNow-lookedUp)
 }
 
 // install measures the indexes' checking of a state delta that patches one in so many documents.

@@ -5,17 +5,16 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
-	"depotledger.example/depot/internal/system/dictionary"
 )
 
 // A build goes in steps, each of one moment. A step begins with a seek, which costs as much as a hundred documents,
@@ -25,8 +24,6 @@ const (
 	buildStepTime              = 20 * time.Millisecond
 	// buildLookKeys are checked between two looks at the clock, and take under a slice.
 	buildLookKeys = 16
-	// waitingBytesMax bounds the encoded patches of the records that wait to be decoded together.
-	waitingBytesMax = 8 << 10
 )
 
 // build checks some keys against their documents, and reports whether there were any that it could try. The indexes must have
@@ -40,6 +37,9 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 		return false
 	}
 	p.set, p.now, p.pace = s, now, s.db.Pace()
+	if !p.sparse() && !s.eng.Options().Budget.Shared() {
+		p.helpers = min(2*(runtime.GOMAXPROCS(0)-1), helpersMax)
+	}
 	s.unsynced.noteAll(now.Position)
 	p.run()
 	return true
@@ -91,19 +91,11 @@ type pass struct {
 	listed []string
 	count  uint64 // of the keys that it has checked
 
-	// waiting are the records that have been read, and whose patches will be decoded together. It is empty after walk.
-	waiting      []waitingRecord
-	patches      [][]byte // the envelopes of all their versions
-	waitingBytes int
-
-	// These stand for the version in hand.
-	stored causal.Edit
-	edit   edit
-}
-
-type waitingRecord struct {
-	key string
-	store.Record
+	// helpers is how many bundles may be parsed on other cores while the pass goes on.
+	helpers int
+	// The records that have been read, and are not yet in the indexes, are in sent and then in open. Both are empty after walk.
+	sent []*bundle
+	open *bundle
 }
 
 func (p *pass) sparse() bool { return p.table != deltaTable{} }
@@ -256,86 +248,11 @@ func (p *pass) take(key string, records *store.Records) (failed string, _ error)
 		record.Close()
 		return key, err
 	}
-	whole, narrow := record.Narrow()
-	for i := range whole.Versions {
-		p.patches, p.waitingBytes = append(p.patches, whole.Versions[i].Value), p.waitingBytes+len(whole.Versions[i].Value)
-	}
 	// A sparse pass cannot wait, since its next key moves the walks of the rows past this one's.
-	if p.waiting = append(p.waiting, waitingRecord{key, record}); p.sparse() || !narrow || len(p.waiting) == buildLookKeys || p.waitingBytes > waitingBytesMax {
-		return p.checkWaiting()
+	if full := p.filling().add(key, record); full || p.sparse() {
+		return p.send()
 	}
 	return "", nil
-}
-
-// checkWaiting checks the waiting records in order, up to the first that fails, and forgets them all.
-func (p *pass) checkWaiting() (failed string, err error) {
-	for i := range p.patches {
-		p.set.expander.Add(&p.patches[i])
-	}
-	p.set.expander.Expand()
-	patches := p.patches
-	for _, w := range p.waiting {
-		whole, _ := w.Narrow()
-		if err == nil {
-			failed, err = w.key, p.check(w.key, w.Record, patches)
-		}
-		patches = patches[len(whole.Versions):]
-		w.Close()
-	}
-	p.waiting, p.patches, p.waitingBytes = p.waiting[:0], p.patches[:0], 0
-	return failed, err
-}
-
-// check gives each index the row of a record. Some envelopes begin with those of its versions.
-func (p *pass) check(key string, record store.Record, patches [][]byte) error {
-	if whole, narrow := record.Narrow(); narrow && p.followVersions(&whole, patches) {
-		for i := range p.builders {
-			b := &p.builders[i]
-			// A commit may sort a run or grow the memtable, and indexes that are built together all do so at the same document.
-			if b.add(key); len(b.ix.writes) == 0 {
-				p.pace.Yield()
-			}
-		}
-		return nil
-	}
-	add := func(doc *document.Document) {
-		for i := range p.builders {
-			p.builders[i].next = rowOf(doc, p.builders[i].ix.Fields)
-			p.builders[i].add(key)
-		}
-	}
-	err := p.now.Merge(p.set.ctx, key, record, add)
-	if errors.As(err, new(dictionary.Undecodable)) {
-		add(nil)
-		return nil
-	}
-	return err
-}
-
-// followVersions works out each index's next row by taking what is left of each of a record's patches as an edit,
-// and reports whether it could. That saves merging the document, which takes twice as long as parsing it.
-func (p *pass) followVersions(record *causal.Record, patches [][]byte) bool {
-	for i := range p.builders {
-		p.builders[i].next = row{}
-	}
-	e, followed := &p.edit, false
-	for n, v := range record.Versions {
-		if v.Tombstone {
-			continue
-		} else if v.Remade() { // which a read may refuse
-			return false
-		}
-		p.stored = causal.Edit{Value: patches[n], Bans: record.Bans, Sums: record.Sums}
-		e.Edit, e.dot, followed = &p.stored, v.Dot, true
-		p.set.follower.parse(e)
-		e.steps = slices.DeleteFunc(e.steps, func(s document.Step) bool { return s.Value != nil && v.Cut.Takes(s.Number) })
-		for i := range p.builders {
-			if b := &p.builders[i]; !b.ix.follow(e, &b.next) {
-				return false
-			}
-		}
-	}
-	return followed
 }
 
 // A builder is one index's part of a pass.
@@ -343,17 +260,16 @@ type builder struct {
 	ix   *index
 	rows *lsm.Walk // as they were when the pass began
 	end  []byte    // of those
-	next row       // of the document in hand
 	err  error
 }
 
-func (b *builder) add(key string) {
+func (b *builder) add(key string, next *row) {
 	var old row
 	if b.dropRowsBefore(key); b.rows.Valid() && string(b.rows.Key()[1:]) == key[len(document.Prefix):] {
 		old = b.takeRow()
 	}
 	if b.err == nil && b.rows.Err() == nil {
-		b.ix.replace(key, &old, &b.next, 0)
+		b.ix.replace(key, &old, next, 0)
 		b.ix.Documents++
 	}
 }

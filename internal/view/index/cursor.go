@@ -93,7 +93,13 @@ func (p *plan) lease(after *cursor) (cursor, error) {
 			return cursor{}, ErrCursorGone
 		}
 	}
+	ix.lease()
+	return c, nil
+}
+
+// lease keeps the index's present version readable, and returns it. It needs the set's lock.
+func (ix *index) lease() version {
 	ix.leased = true
 	ix.leases.begin(ix.Version)
-	return c, nil
+	return ix.Version
 }

@@ -24,6 +24,8 @@ type depot struct {
 	t       *testing.T
 	member  causal.MemberID
 	stop    func()
+	// window, unless it is zero, has been given to Hasten, and is again after a restart.
+	window int
 }
 
 func must(t testing.TB, err error) {
@@ -53,7 +55,14 @@ func (d *depot) crash() *depot { return d.restartOn(d.Files.Crash(0, 0)) }
 
 func (d *depot) restartOn(files *disktest.Disk) *depot {
 	d.stop()
-	return withIndexes(d.t, d.On(files))
+	return withIndexes(d.t, d.On(files)).hasten(d.window)
+}
+
+func (d *depot) hasten(window int) *depot {
+	if d.window = window; window > 0 {
+		d.indexes.Hasten(window)
+	}
+	return d
 }
 
 func (d *depot) read(key string) kv.Item { return d.MustGet(document.Prefix + key) }

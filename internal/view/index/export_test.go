@@ -2,13 +2,37 @@ package index
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/kv"
 )
 
 // ShrinkPages makes every kind of page end after a few documents.
 func (s *Set) ShrinkPages() { s.bounds = bounds{work: 3 * documentWork, time: time.Hour, bytes: 100} }
+
+// Hasten makes references frequent, and windows so many edits long. It must come before any edit.
+func (s *Set) Hasten(windowEdits int) {
+	s.Paused(func() {
+		s.annotator.tuning = tuning{editsPerOrigin: 1}
+		s.annotator.window.capacity, s.follower.carried.window.capacity = windowEdits, windowEdits
+		s.annotator.forget()
+		s.follower.forget()
+	})
+}
+
+// Audit checks that each index has just the entries that its digest stands for.
+func (s *Set) Audit(ctx context.Context) (err error) {
+	for _, ix := range s.all() {
+		err = errors.Join(err, s.audit(ctx, ix, func(context.Context, int) {}))
+	}
+	return err
+}
 
 // AwaitAtMost sets how many keys a query waits for, when a state delta has left them to be checked.
 func (s *Set) AwaitAtMost(keys int64) { s.Paused(func() { s.awaitedKeys = keys }) }
@@ -64,4 +88,38 @@ func (s *Set) FollowOneStep() (held, limit int64) {
 	defer now.Close()
 	_, _ = s.follower.advance(s.ctx, now)
 	return s.all()[0].memtableBytes, s.memtableBytes(1)
+}
+
+// CompareWithDocuments checks every row and entry of the indexes, which must be ready, against the merged documents.
+func (s *Set) CompareWithDocuments(ctx context.Context) error {
+	digests, err := s.Digests(ctx, false)
+	if err = errors.Join(err, s.Audit(ctx)); err != nil {
+		return err
+	}
+	now, err := s.db.Moment(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer now.Close()
+	for _, ix := range s.all() {
+		records, digest, fields := now.Records(ix.keys, false), uint64(0), len(ix.Fields)
+		for ; records.Valid(); records.Next() {
+			key := records.Key()
+			var want row
+			err = errors.Join(err, now.Merge(ctx, key, records.Peek(), func(doc *document.Document) { want = rowOf(doc, ix.Fields) }))
+			for terms := range want.entries(fields) {
+				digest += xxhash.Sum64(appendEntryKey(nil, &terms, key[len(document.Prefix):]))
+			}
+			got, unread := ix.readRow(key)
+			for i, c := range got.cells[:fields] {
+				if w := want.cells[i]; unread != nil || !slices.Equal(c.terms, w.terms) || !c.intricate && !w.intricate && c.holder != w.holder {
+					err = errors.Join(err, fmt.Errorf("in %s, %q has the row %+v (%v), want %+v", ix.Name, key, got, unread, want))
+				}
+			}
+		}
+		if err = errors.Join(err, records.Close()); digest != digests[ix.Name] {
+			err = errors.Join(err, fmt.Errorf("the entries of %s are not those of the documents", ix.Name))
+		}
+	}
+	return err
 }

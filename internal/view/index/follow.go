@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
@@ -21,8 +22,8 @@ import (
 // One hold of the lock follows edits for a budget.Slice, or until it has followed stepEdits.
 const stepEdits = 4096
 
-// roomEvents is twice what the full load brings in followEvery.
-const roomEvents = 512
+// roomEvents is more than the full load brings in followEvery.
+const roomEvents = 2048
 
 // A follower applies the log's entries to all the indexes. The set's lock guards it.
 type follower struct {
@@ -31,7 +32,8 @@ type follower struct {
 	reached uint64                   // the position of the last event that every index has followed
 	pending []engine.Event           // read, and not yet followed
 	room    [roomEvents]engine.Event // for those
-	names   [][]byte                 // the quotedName of every indexed field
+	catalog *catalog                 // of the set's indexes, in their order
+	carried carried
 
 	// These are empty between two steps.
 	run   *kv.Run
@@ -41,14 +43,16 @@ type follower struct {
 // restart makes the follower go on from whichever of the set's indexes is furthest behind.
 func (f *follower) restart() {
 	old := f.log
-	f.log, f.pending, f.names, f.reached = nil, nil, nil, math.MaxUint64
+	f.log, f.pending, f.reached = nil, nil, math.MaxUint64
+	var declarations []Declaration
 	for _, ix := range f.set.all() {
-		f.reached = min(f.reached, ix.Position)
-		for _, path := range ix.Fields {
-			f.names = append(f.names, quotedName(path))
-		}
+		f.reached, declarations = min(f.reached, ix.Position), append(declarations, ix.Declaration)
 	}
-	if len(f.names) > 0 {
+	if c := newCatalog(declarations); f.catalog == nil || c.id != f.catalog.id {
+		f.catalog = c
+		f.set.annotator.setCatalog(c)
+	}
+	if f.forget(); len(declarations) > 0 {
 		f.log = f.set.eng.SubscribeAfter(f.reached)
 		f.retain(false)
 	}
@@ -119,20 +123,25 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 		f.followReset(&f.pending[0], now, indexes)
 		return 1, 0
 	}
-	f.run.Expand(func(key string) bool {
-		return slices.ContainsFunc(indexes, func(ix *index) bool { return ix.follows(key) })
+	f.settle()
+	f.run.ExpandEdits(func(e *causal.Edit) bool { // the few whose terms prove to be of no use are decoded one by one
+		return len(e.Terms) == 0 && slices.ContainsFunc(indexes, func(ix *index) bool { return ix.follows(e.Key) })
 	})
 	for n := range f.run.Batches {
 		b := &f.run.Batches[n]
+		f.carried.window.noteBatch(&b.Batch)
 		for i := range b.Edits {
 			if f.queue.full() {
 				f.drain(now, indexes)
 			}
-			if strings.HasPrefix(b.Edits[i].Key, DeclarationPrefix) {
+			e, position := &b.Edits[i], f.pending[b.Event].Position
+			if strings.HasPrefix(e.Key, DeclarationPrefix) {
 				f.set.reconciled = false
 			}
-			f.set.unsynced.noteDocument(f.pending[b.Event].Position, b.Edits[i].Key)
-			f.enqueue(&b.Batch, i, f.pending[b.Event].Position, indexes)
+			f.set.unsynced.noteDocument(position, e.Key)
+			if f.catalog.mayChange(e) && !f.take(e, b.Dot(i), position, indexes) {
+				f.enqueue(&b.Batch, i, position, indexes)
+			}
 		}
 		edits += len(b.Edits)
 	}
@@ -144,6 +153,7 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 func (f *follower) followReset(event *engine.Event, now *kv.Moment, indexes []*index) {
 	f.set.reconciled = false
 	f.set.unsynced.noteAll(now.Position)
+	f.forget()
 	reset := event.Reset
 	var listed []staleKeys
 	if event.Batch != nil {
@@ -159,14 +169,14 @@ func (f *follower) followReset(event *engine.Event, now *kv.Moment, indexes []*i
 	}
 }
 
-// parse returns the size of the decoded patch.
+// parse returns the size of the decoded patch. Several calls may run at once.
 func (f *follower) parse(e *edit) (bytes int) {
 	var patch []byte
 	var err error
 	if len(e.Value) > 0 {
 		patch, err = f.set.db.Decode(e.Value)
 	}
-	e.parse(patch, err != nil, f.names)
+	e.parse(patch, err != nil, f.catalog.names)
 	return len(patch)
 }
 
@@ -207,6 +217,7 @@ func (f *follower) reread(e *edit, now *kv.Moment, rows []*lookup) {
 	key := e.Key
 	if last := f.set.eng.EditedAt(key); last > e.position { // the entries that it had in between are never listed
 		f.set.unsynced.noteAll(min(last, now.Position))
+		f.noteAhead(key, min(last, now.Position))
 	}
 	replace := func(doc *document.Document) {
 		for i := range rows {
@@ -219,7 +230,7 @@ func (f *follower) reread(e *edit, now *kv.Moment, rows []*lookup) {
 		replace(nil)
 	} else if err != nil {
 		for _, r := range rows {
-			r.ix.uncheck(only(key))
+			r.ix.uncheck(only(strings.Clone(key)))
 		}
 	}
 }

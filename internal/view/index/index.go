@@ -49,14 +49,14 @@ type checkpoint struct {
 	Digest uint64
 	// AnyDigest is Digest for only the entries that have termAny.
 	AnyDigest uint64
+	// Decoded says that no row is of a document that could not be decoded here. Another member may have another row for one.
+	Decoded bool
 }
 
 // An index is this member's copy of one, from its opening until it is dropped or fails.
 type index struct {
-	Declaration
-	keys    store.Range
-	anchors []string  // of its fields
-	tree    *lsm.Tree // nil if it could not be opened
+	shape
+	tree *lsm.Tree // nil if it could not be opened
 	// opening tells its versions from those of another member, or of an earlier start.
 	opening uint64
 	opened  time.Time
@@ -97,13 +97,10 @@ type index struct {
 
 // openIndex returns an index that follows the log from its checkpoint, or else is empty as of a moment. It has failed if neither can be had.
 func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
-	ix := &index{Declaration: d, keys: keysWith(d.Prefix), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
+	ix := &index{shape: shapeOf(d), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
 	ix.ctx, ix.fail = context.WithCancelCause(s.ctx)
 	ix.unsynced, ix.leases.held = &s.unsynced, map[version]lease{}
 	ix.memtableLimit = func() int64 { return s.memtableBytes(len(s.all())) }
-	for _, path := range d.Fields {
-		ix.anchors = append(ix.anchors, document.Anchor(path))
-	}
 	err := s.load(ix, now)
 	if isDamage(err) {
 		s.logger.Warn("an index cannot be used, and is built again", "index", d.Name, "because", err)
@@ -274,7 +271,7 @@ func (ix *index) readRow(key string) (row, error) {
 // One batch can make millions of entries, so a memtable that reaches twice its limit is flushed here, without waiting for the step to end.
 func (ix *index) replace(key string, old, next *row, position uint64) {
 	fields := len(ix.Fields)
-	ix.Begun = max(ix.Begun, position)
+	ix.Begun, ix.Decoded = max(ix.Begun, position), ix.Decoded && !next.undecoded
 	for terms := range old.entries(fields) {
 		if _, stays := next.find(&terms, fields); !stays {
 			ix.addToDigests(&terms, -ix.writeEntry(key, &terms, nil, position))

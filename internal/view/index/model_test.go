@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -148,7 +149,7 @@ func (h *history) compareWithFreshBuild(d *depot) {
 	}
 	d.built()
 	digests, err := d.indexes.Digests(ctx, false)
-	must(h.t, err)
+	must(h.t, errors.Join(err, d.indexes.Audit(ctx)))
 	for _, s := range kept {
 		if digests[s.Name] != digests[s.Name+".fresh"] {
 			h.t.Fatalf("the index %s at member %d differs from a fresh build", s.Name, d.member)

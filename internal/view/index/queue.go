@@ -60,7 +60,13 @@ func (f *follower) enqueue(batch *causal.Batch, i int, position uint64, indexes 
 	}
 	if len(q.lookups) > len(earlier) {
 		q.used, q.bytes = q.used+1, q.bytes+bytes
+		f.set.lookedUpEdits.Add(1)
 	}
+}
+
+// has reports whether an edit of a key is waiting.
+func (q *queue) has(key string) bool {
+	return slices.ContainsFunc(q.edits[:q.used], func(e *edit) bool { return e.Key == key })
 }
 
 func (q *queue) full() bool { return len(q.lookups) >= queueLookupsMax || q.bytes >= queueBytesMax }
@@ -68,6 +74,9 @@ func (q *queue) full() bool { return len(q.lookups) >= queueLookupsMax || q.byte
 // drain brings the indexes past every queued edit. It reads an edit's document, once, if any of them cannot tell what that has done.
 func (f *follower) drain(now *kv.Moment, indexes []*index) {
 	q := &f.queue
+	for _, ix := range indexes {
+		ix.commit() // the rows that edits have carried
+	}
 	q.readRows()
 	var unknown []*lookup
 	for i := range q.lookups {

@@ -21,6 +21,8 @@ type row struct {
 	// readAt, unless it is zero, is the log position at which the document was read. The row has every edit up to there.
 	readAt uint64
 	cells  [FieldsMax]cell
+	// undecoded says that the document could not be decoded. It is never stored.
+	undecoded bool
 }
 
 // A cell is one field of a row.
@@ -29,6 +31,8 @@ type cell struct {
 	// intricate says that the field is not document.Field.Plain, so only a read can tell what an edit has made of it.
 	intricate bool
 	holder    document.PartID // of a plain field's value, or zero
+	// own says that the holder is a part of the edit that is being drafted. It is never stored.
+	own bool
 }
 
 // rowOf returns the row of a merged document, which is nil if it cannot be decoded. Every query that could match it then meets that error.
@@ -43,8 +47,10 @@ func rowOf(doc *document.Document, fields []string) (r row) {
 			continue
 		}
 		r.cells[i] = cell{terms: clipped(selector.Terms(f)), intricate: !f.Plain, holder: f.Holder}
+		r.cells[i].own = f.Plain && len(f.Values) > 0 && f.Holder.Dot == causal.Dot{}
 	}
 	r.bound(len(fields))
+	r.undecoded = doc == nil
 	return r
 }
 
@@ -65,9 +71,17 @@ func (r *row) bound(fields int) {
 		}
 		r.cells[i].terms = []selector.Term{termAny}
 		for j := range fields {
-			r.cells[j].intricate, r.cells[j].holder = true, document.PartID{}
+			r.cells[j] = cell{terms: r.cells[j].terms, intricate: true}
 		}
 	}
+}
+
+func (r *row) withinBound(fields int) bool {
+	entries := 1
+	for i := range fields {
+		entries = min(entries*max(len(r.cells[i].terms), 1), entriesMax+1)
+	}
+	return entries <= entriesMax
 }
 
 func (r *row) sameCells(other *row) bool {

@@ -2,6 +2,10 @@ package index
 
 import (
 	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/storage/disk"
 )
@@ -19,7 +23,7 @@ func (s *Set) Scrub(ctx context.Context, rest func(ctx context.Context, bytes in
 		if open {
 			ix.queries.Add(1)
 		}
-		if s.lock.Unlock(); open && ix.scrub(ctx, rest) {
+		if s.lock.Unlock(); open && s.scrub(ctx, ix, rest) {
 			damaged++
 		}
 	}
@@ -27,7 +31,7 @@ func (s *Set) Scrub(ctx context.Context, rest func(ctx context.Context, bytes in
 }
 
 // scrub ends one use of the index. Any error fails it, as it would in a query.
-func (ix *index) scrub(ctx context.Context, rest func(ctx context.Context, bytes int)) (damaged bool) {
+func (s *Set) scrub(ctx context.Context, ix *index, rest func(ctx context.Context, bytes int)) (damaged bool) {
 	defer ix.queries.Done()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -40,8 +44,46 @@ func (ix *index) scrub(ctx context.Context, rest func(ctx context.Context, bytes
 		}
 		rest(ctx, int(read))
 	}
+	if err == nil {
+		err = s.audit(ctx, ix, rest)
+	}
 	if err != nil {
 		ix.fail(err)
 	}
 	return isDamage(err)
+}
+
+var errStrayEntries = fmt.Errorf("its entries are not those of its rows: %w", disk.ErrDamaged)
+
+// audit compares an index's entries with its digest. They differ only if an edit has carried an old row that this member
+// did not have. That takes members whose equal clocks stand for different edits, as in a fork that nobody has found yet.
+// It returns nil if it cannot finish.
+func (s *Set) audit(ctx context.Context, ix *index, rest func(ctx context.Context, bytes int)) error {
+	// A step is charged as an eighth of its bytes, since the audit's lease keeps dead entries in the way of queries.
+	const stepEntries, chargedBytes = 4096, 4
+	if s.lock.LockContext(ctx) != nil {
+		return nil
+	}
+	at, want := ix.lease(), ix.Digest
+	s.lock.Unlock()
+	for from := []byte{tableEntries}; from != nil; rest(ctx, stepEntries*chargedBytes) {
+		entries := ix.tree.Walk()
+		entries.Seek(from, []byte{tableEntries + 1})
+		for n := 0; entries.Valid() && n < stepEntries; n++ {
+			if len(stateAt(entries.Value(), at)) > 0 {
+				want -= xxhash.Sum64(entries.Key())
+			}
+			entries.Next()
+		}
+		if from = nil; entries.Valid() {
+			from = slices.Clone(entries.Key())
+		}
+		if err := entries.Close(); err != nil || ctx.Err() != nil || !ix.leases.renew(at) {
+			return err
+		}
+	}
+	if want != 0 {
+		return errStrayEntries
+	}
+	return nil
 }

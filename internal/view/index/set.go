@@ -20,11 +20,12 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -33,8 +34,9 @@ import (
 const Dir = "indexes"
 
 const (
-	// followEvery is how far the indexes fall behind the log while nobody asks. A query must first make that up.
-	followEvery = 10 * time.Millisecond
+	// followEvery is how far the indexes fall behind the log while nobody asks. A query must first make that up,
+	// which at the full load takes a millisecond. Each waking costs as much as a hundred edits, with its cache misses.
+	followEvery = 40 * time.Millisecond
 	// flushRounds bounds how much of the log is kept for the indexes, and read again after a restart.
 	flushRounds = 30
 	// reopenRounds spaces out the attempts to open an index whose disk is failing.
@@ -45,12 +47,13 @@ const (
 
 // A Set is a replica's indexes. It is safe for concurrent use.
 type Set struct {
-	eng    *engine.Engine
-	db     *kv.DB
-	logger *slog.Logger
-	round  time.Duration
-	files  *rationedFS
-	bounds bounds
+	eng       *engine.Engine
+	db        *kv.DB
+	logger    *slog.Logger
+	round     time.Duration
+	files     *rationedFS
+	annotator *Annotator
+	bounds    bounds
 	// awaitedKeys is catchUpKeys, except in tests.
 	awaitedKeys int64
 	indexes     atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
@@ -58,19 +61,21 @@ type Set struct {
 
 	failures   rate.Sometimes // are logged
 	headStarts headStarts
+	// carriedEdits and lookedUpEdits count those that have changed an index without a read, and with one.
+	carriedEdits, lookedUpEdits atomic.Uint64
 
 	opened     time.Time
 	caughtUpAt atomic.Int64 // how long after that the follower last reached the end of the log
 
 	deltas    signal.Mutex // held to change deltasDir, and taken after lock
 	declaring signal.Mutex // held while a declaration is written
-	// lock is held to change an index, and guards the follower, unsynced, the expander, swept and reconciled.
+	// lock is held to change an index, and guards the follower, unsynced, bundles, swept and reconciled.
 	lock     signal.Mutex
 	awaited  atomic.Int32 // by calls, for which a build makes way
 	follower follower
 	unsynced unsynced
-	expander *envelope.Expander // for builds
-	swept    bool               // no folder is left of an index that has been dropped
+	bundles  []*bundle // spare, for builds
+	swept    bool      // no folder is left of an index that has been dropped
 	// reconciled says that the indexes are those that were last read, and no event followed since may have changed a declaration.
 	reconciled bool
 
@@ -87,9 +92,17 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 		files: newRationedFS(disk.Impatient(eng.Volume()), vfs.DescriptorLimit()/descriptorShare), // an index never waits for room, which the log may need
 	}
 	s.indexes.Store(new([]*index))
-	s.follower, s.expander, s.failures.Interval = follower{set: s, run: db.NewRun()}, db.NewExpander(), 10*time.Minute
+	s.follower, s.failures.Interval = follower{set: s, run: db.NewRun()}, 10*time.Minute
+	s.follower.run.Keys = new(codec.Texts)
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	eng.OnUnlogged(s.keepDelta)
+	s.annotator = newAnnotator(func() bool { return eng.Format().Level() == format.Current }, eng.Store().Retirements)
+	s.follower.carried.window = s.annotator.window
+	eng.OnUnlogged(func(u engine.Unlogged) {
+		s.annotator.forget()
+		s.keepDelta(u)
+	})
+	eng.OnBatch(s.annotator.Note)
+	db.SetAnnotator(s.annotator)
 	s.worker.Go(s.run)
 	return s
 }

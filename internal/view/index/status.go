@@ -51,6 +51,11 @@ func (s *Set) Statuses() []Status {
 	return statuses
 }
 
+// Edits counts those that have changed an index since this start: by the terms that they carried, and by a read.
+func (s *Set) Edits() (carried, lookedUp uint64) {
+	return s.carriedEdits.Load(), s.lookedUpEdits.Load()
+}
+
 // List is Statuses for the indexes that are declared now.
 func (s *Set) List(ctx context.Context) ([]Status, error) {
 	now, err := s.at(ctx, false, func(now *kv.Moment) error {

@@ -1,0 +1,113 @@
+package index
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"math/bits"
+	"slices"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// aheadMax bounds the keys that a follower remembers to have read ahead of their edits.
+const aheadMax = 1 << 16
+
+// carried is the follower's state for the edits that carry their rows, and so need no read.
+type carried struct {
+	window window
+	// The window settles on clock once the follower has passed the position settleAt.
+	clock    causal.Clock
+	settleAt uint64
+	// ahead has the keys whose rows were read at a later position than the follower's, and those positions.
+	// Such a row already has edits that are still to be followed.
+	ahead   map[uint32]uint64
+	changes []change // of the edit in hand
+}
+
+// forget comes whenever rows may have changed in some other way than by following an edit.
+func (f *follower) forget() {
+	c := &f.carried
+	c.window.reset(f.catalog)
+	c.clock, c.settleAt, c.ahead = nil, math.MaxUint64, map[uint32]uint64{}
+}
+
+// settle lets the window settle as soon as it can. It comes before each run of edits.
+func (f *follower) settle() {
+	c := &f.carried
+	if c.window.settled() {
+		return
+	} else if c.clock == nil {
+		c.clock = f.set.eng.Clock()
+		c.settleAt = f.set.eng.Log().Head() // which no row is ahead of
+	}
+	if f.reached >= c.settleAt {
+		c.window.settle(c.clock)
+		c.clock = nil
+	}
+}
+
+// noteAhead says that a key's rows have been read at a position that the follower has yet to reach.
+func (f *follower) noteAhead(key string, position uint64) {
+	c, hash := &f.carried, hashKey(key)
+	if c.ahead[hash] = max(c.ahead[hash], position); len(c.ahead) < aheadMax {
+		return
+	}
+	maps.DeleteFunc(c.ahead, func(_ uint32, position uint64) bool { return position <= f.reached })
+	if len(c.ahead) > aheadMax/2 {
+		f.forget()
+	}
+}
+
+// take notes an edit that may change an index. If it carries rows that hold here, take applies them, and reports that.
+func (f *follower) take(e *causal.Edit, dot causal.Dot, position uint64, indexes []*index) (taken bool) {
+	c, hash := &f.carried, hashKey(e.Key)
+	if named, touched, rows := splitTerms(e.Terms); touched != 0 {
+		r := c.window.reference(named)
+		taken = r != nil && c.window.unchanged(hash, r) && c.ahead[hash] < position && !f.queue.has(e.Key) &&
+			f.parseChanges(touched, rows, dot, indexes)
+		if taken {
+			f.applyChanges(e.Key, touched, position, indexes)
+			f.set.carriedEdits.Add(1)
+		}
+	} else {
+		c.window.hear(e)
+	}
+	c.window.note(hash, dot)
+	return taken
+}
+
+// parseChanges reports whether an edit's rows are well formed, and the indexes that they are for can take them.
+func (f *follower) parseChanges(touched uint64, rows []byte, dot causal.Dot, indexes []*index) bool {
+	c, r, text := &f.carried, codec.NewReader(rows), string(rows)
+	c.changes = slices.Grow(c.changes[:0], len(indexes))[:len(indexes)]
+	for i := range eachBit(touched) {
+		if i >= len(indexes) || !indexes[i].rowsAreRight() {
+			return false
+		}
+		c.changes[i].read(r, text, len(indexes[i].Fields), dot)
+	}
+	return r.Done() == nil
+}
+
+func (f *follower) applyChanges(key string, touched, position uint64, indexes []*index) {
+	for i := range eachBit(touched) {
+		if ix, c := indexes[i], &f.carried.changes[i]; position > ix.Position && ix.follows(key) && !ix.failed() {
+			ix.replace(key, &c.old, &c.next, position)
+		}
+	}
+}
+
+// rowsAreRight reports whether the row of every key that the index follows is the one that any member would give it.
+func (c *checkpoint) rowsAreRight() bool {
+	c.Decoded = c.Decoded || c.AnyDigest == 0
+	return len(c.Stale) == 0 && c.Decoded
+}
+
+func eachBit(set uint64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for rest := set; rest != 0 && yield(bits.TrailingZeros64(rest)); rest &= rest - 1 {
+		}
+	}
+}

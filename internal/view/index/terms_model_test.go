@@ -1,0 +1,193 @@
+package index_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/view/index"
+	"depotledger.example/depot/internal/view/index/indextest"
+)
+
+// A termsHistory is four depots that mostly keep up with each other, so that many edits can use the rows that they carry,
+// and many only just cannot. The last depot begins at level 3. The model is each index worked out afresh from the documents.
+type termsHistory struct {
+	history
+	keys             int
+	expired          int      // one if the others trim without waiting for the last depot
+	made             [][]byte // every batch, in order. The logs drop some
+	carried, lookups *atomic.Uint64
+}
+
+func TestCarriedRowsLeaveEveryIndexAsItsDocumentsAre(t *testing.T) {
+	t.Parallel()
+	seeds := *histories
+	if testing.Short() {
+		seeds = 6
+	}
+	var carried, lookups atomic.Uint64
+	for seed := range uint64(seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				h := termsHistory{keys: 6 << (seed % 3 * 2), expired: int(seed % 5 / 4), carried: &carried, lookups: &lookups}
+				h.history = history{
+					t: t, random: rand.New(rand.NewPCG(seed, 1)), contexts: map[string][]causal.Context{}, reached: map[string]int{},
+				}
+				h.run(8 << (seed / 3 % 4))
+			})
+		})
+	}
+	t.Cleanup(func() {
+		if t.Logf("%d edits carried their rows, and %d needed a read", carried.Load(), lookups.Load()); carried.Load() < lookups.Load()/10 {
+			t.Error("too few carried their rows to show anything")
+		}
+	})
+}
+
+func (h *termsHistory) run(window int) {
+	for member := range causal.MemberID(4) {
+		level := format.At([]int{format.Current, format.Previous}[member/3])
+		h.depots = append(h.depots, newDepot(h.t, member+1, func(o *replica.Options) { o.Format = level }).hasten(window))
+	}
+	for _, declaration := range indextest.Declarations {
+		h.do(h.depots[0], func(d *depot) { must(h.t, d.indexes.Declare(h.t.Context(), declaration)) })
+	}
+	for range 1200 {
+		h.step()
+	}
+	for _, d := range h.depots {
+		h.compare(d)
+		h.count(d)
+	}
+}
+
+func (h *termsHistory) step() {
+	d, other := h.any(), h.any()
+	switch roll := h.random.IntN(1000); {
+	case roll < 400:
+		h.do(d, h.write)
+	case roll < 410:
+		h.do(d, h.amend)
+	case roll < 520:
+		h.deliver(d, other, 1+h.random.IntN(30))
+	case roll < 750:
+		h.exchange(h.depots[:2+h.random.IntN(3)])
+	case roll < 765:
+		stable := h.depots[:len(h.depots)-h.expired]
+		h.exchange(stable)
+		stable[h.random.IntN(len(stable))].Stabilise()
+	case roll < 768 && h.expired == 0 && !d.Clock().CoversAll(other.Clock()):
+		d.Transfer(other.Depot)
+	case roll < 774:
+		h.count(d)
+		h.depots[d.member-1] = d.crash()
+	case roll < 790:
+		d.flushIndexes()
+	case roll < 794:
+		_, err := d.indexes.Compact(h.t.Context())
+		must(h.t, err)
+	case roll < 796:
+		d.Options().Format.Raise()
+	case roll < 800:
+		h.do(d, h.redeclare)
+	case roll < 900:
+		time.Sleep(time.Duration(h.random.IntN(300)) * time.Millisecond)
+	case roll < 950:
+		h.compare(d)
+	default:
+		h.query(d)
+	}
+}
+
+// do runs a step that may write at a depot, and keeps the batches that it makes.
+func (h *termsHistory) do(d *depot, step func(*depot)) {
+	head := d.Log().Head()
+	step(d)
+	_, err := d.DurableClock(h.t.Context())
+	must(h.t, err)
+	h.made = append(h.made, d.Batches(head+1)...)
+}
+
+// deliver gives a depot up to so many of the batches that only another has.
+func (h *termsHistory) deliver(to, from *depot, most int) {
+	has, offered := to.Clock(), from.Clock()
+	var lacked [][]byte
+	for _, batch := range h.made {
+		if first, _, _ := causal.BatchSpan(batch); offered.Covers(first) && !has.Covers(first) && len(lacked) < most {
+			lacked = append(lacked, batch)
+		}
+	}
+	to.MustDeliver(lacked...)
+}
+
+func (h *termsHistory) exchange(depots []*depot) {
+	for _, from := range depots[1:] {
+		h.deliver(depots[0], from, len(h.made))
+	}
+	for _, to := range depots[1:] {
+		h.deliver(to, depots[0], len(h.made))
+	}
+}
+
+func (h *termsHistory) key() string {
+	n := h.random.IntN(h.keys)
+	return fmt.Sprint([]string{"part/", "part/", "part/", "wagon/"}[n%4], n)
+}
+
+func (h *termsHistory) write(d *depot) {
+	var ops []kv.Op
+	for range 1 + h.random.IntN(2) {
+		key := h.key()
+		op := d.op(key, string(indextest.Patch(h.random)))
+		if h.random.IntN(10) == 0 {
+			op = d.op(key, "")
+		}
+		recent := append(h.contexts[key], op.Context)
+		if h.contexts[key] = recent[max(len(recent)-3, 0):]; h.random.IntN(32) == 0 { // which may be stale, or ahead of this depot
+			op.Context = h.contexts[key][0]
+		}
+		if len(ops) == 0 || ops[0].Key != op.Key {
+			ops = append(ops, op)
+		}
+	}
+	_, _, _ = d.Write(h.t.Context(), kv.Request{Ops: ops}) // some are refused, such as an increment of a string
+	must(h.t, d.Failure())
+}
+
+// amend makes an edit as a salvage or an edge's home does, with no terms. It is given those of the last edit.
+func (h *termsHistory) amend(d *depot) {
+	e := causal.Edit{Key: document.Prefix + h.key(), Value: fmt.Appendf(nil, `{"a":%d}`, h.random.IntN(3))}
+	last, err := causal.ParseBatch(h.made[len(h.made)-1])
+	must(h.t, err)
+	e.Terms = last.Edits[0].Terms
+	must(h.t, d.KV().Amend(h.t.Context(), []causal.Edit{e}, func() error { return nil }))
+}
+
+// redeclare drops or declares an index, so that members' catalogs differ for a while.
+func (h *termsHistory) redeclare(d *depot) {
+	declaration := indextest.Declarations[h.random.IntN(len(indextest.Declarations))]
+	if err := d.indexes.Drop(h.t.Context(), declaration.Name); errors.Is(err, index.ErrNoSuchIndex) {
+		must(h.t, d.indexes.Declare(h.t.Context(), declaration))
+	}
+}
+
+func (h *termsHistory) compare(d *depot) {
+	d.built()
+	must(h.t, d.indexes.CompareWithDocuments(h.t.Context()))
+}
+
+func (h *termsHistory) count(d *depot) {
+	carried, lookups := d.indexes.Edits()
+	h.carried.Add(carried)
+	h.lookups.Add(lookups)
+}

@@ -1,0 +1,121 @@
+package index_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/replica"
+)
+
+// withReference gives a test two depots that have 500 documents, an index, and a reference that covers them all.
+func withReference(t *testing.T, fields []string, test func(t *testing.T, origin, receiver *depot)) {
+	synctest.Test(t, func(t *testing.T) {
+		origin, receiver := newDepot(t, 1), newDepot(t, 2)
+		origin.fill(500)
+		origin.declare("by-digit", fields...)
+		for n := range 500 {
+			origin.patch(fmt.Sprintf("%04d", n), `{"uses":{"$inc":1},"tags":{"a":true},"peak":{"$max":1}}`)
+		}
+		receiver.Replay(origin.Depot)
+		receiver.built()
+		for range 2 { // an announcement is all but sure within so many edits
+			time.Sleep(time.Minute)
+			for n := range 300 {
+				origin.patch("other", fmt.Sprintf(`{"digit":%d}`, n))
+			}
+		}
+		time.Sleep(time.Second)
+		receiver.Replay(origin.Depot)
+		receiver.flushIndexes()
+		receiver.Compact()
+		test(t, origin, receiver)
+	})
+}
+
+func TestEditsThatCarryTermsAreFollowedWithNoRead(t *testing.T) {
+	for patch, fields := range map[string][]string{
+		`{"digit":"none"}`:          {"/digit"},
+		`{"digit":[1,2]}`:           {"/digit"},
+		`{"n":null}`:                {"/digit", "/n"},
+		`{"uses":{"$inc":2}}`:       {"/digit", "/uses"},
+		`{"tags":{"b":true}}`:       {"/digit", "/tags"},
+		`{"peak":{"$max":9}}`:       {"/digit", "/peak"},
+		`{"note":"is in no index"}`: {"/digit"},
+		"":                          {"/digit"},
+	} {
+		t.Run(patch, func(t *testing.T) {
+			withReference(t, fields, func(t *testing.T, origin, receiver *depot) {
+				for n := range 500 {
+					origin.patch(fmt.Sprintf("%04d", n), patch)
+				}
+				var reads atomic.Int64
+				_, lookups := receiver.indexes.Edits()
+				receiver.indexes.Paused(func() {
+					receiver.Replay(origin.Depot)
+					synctest.Wait()
+					receiver.Files.Before(func(op errorfs.Op) error {
+						if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, indexesDir) {
+							reads.Add(1)
+						}
+						return nil
+					})
+				})
+				_, err := receiver.indexes.Digests(t.Context(), false)
+				_, after := receiver.indexes.Edits()
+				if must(t, err); after-lookups > 1 || reads.Load() > 4 { // one edit may have announced a reference
+					t.Errorf("of 500 edits, %d were looked up, with %d reads", after-lookups, reads.Load())
+				}
+				must(t, receiver.indexes.CompareWithDocuments(t.Context()))
+			})
+		})
+	}
+}
+
+func TestAScrubRebuildsAnIndexThatWasGivenAWrongRow(t *testing.T) {
+	withReference(t, []string{"/digit"}, func(t *testing.T, origin, receiver *depot) {
+		origin.patch("0001", `{"digit":"new"}`)
+		batch, err := causal.ParseBatch(origin.LastBatch())
+		must(t, err)
+		const firstOldTerm = 8 // after the ID, the indexes and the term's length
+		batch.Edits[0].Terms[firstOldTerm+1]++
+		receiver.MustDeliver(batch.Append(nil))
+		receiver.flushIndexes()
+		if damaged, err := receiver.indexes.Scrub(t.Context(), func(context.Context, int) {}); damaged != 1 || err != nil {
+			t.Fatalf("the scrub finds %d damaged indexes: %v", damaged, err)
+		}
+		receiver.built()
+		must(t, receiver.indexes.CompareWithDocuments(t.Context()))
+	})
+}
+
+func TestNoEditHasTermsBeforeLevel4(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		level := format.At(format.Previous)
+		d := newDepot(t, 1, func(o *replica.Options) { o.Format = level })
+		d.declare("by-digit", "/digit")
+		withTerms := func() (edits int) {
+			for n := range 200 {
+				d.patch(fmt.Sprint(n), fmt.Sprintf(`{"%s":1}`, []string{"digit", "note"}[n%2]))
+				batch, err := causal.ParseBatch(d.LastBatch())
+				must(t, err)
+				edits += min(len(batch.Edits[0].Terms), 1)
+			}
+			return edits
+		}
+		if edits := withTerms(); edits > 0 {
+			t.Errorf("at level 3, %d edits have terms", edits)
+		}
+		if must(t, level.Raise()); withTerms() < 100 {
+			t.Error("at level 4, edits lack terms")
+		}
+	})
+}

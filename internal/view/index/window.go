@@ -1,0 +1,247 @@
+package index
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+const (
+	// windowEdits is ten seconds of the full load on three indexes, and takes 4 MiB.
+	windowEdits = 1 << 17
+	// referencesMax bounds those that a window keeps. They come every few seconds.
+	referencesMax = 12
+	// chainMax bounds the entries that one question looks at. A longer chain is a hot key's.
+	chainMax = 64
+)
+
+// A reference is a clock that an edit has announced, so that later edits can name it in a few bytes.
+type reference struct {
+	id      id
+	clock   causal.Clock
+	lacking []causal.Dot // the entries of clock that the window is not yet known to have seen
+	heardAt time.Time
+	listed  uint32 // the window's count when it was heard
+}
+
+// A window tells, with no read, that a document's indexed fields are just as they are under a reference's clock.
+//
+// That is so if the replica has every edit under the clock, and no other edit of the key that may change an index.
+// The window lists the latest such edits of all keys. Its invariant: floor covers every such edit that is not listed,
+// and each of its references covers floor. So only the listed ones can lie beyond a reference.
+//
+// An origin asks its window before it lets an edit name a reference, and each receiver asks its own. If both say yes,
+// they had the same rows before the edit, since equal clocks mean equal data. No answer depends on the time.
+// See journal/terms-in-edits.md.
+type window struct {
+	catalog     *catalog
+	retirements func() *causal.Retirements
+	capacity    int // a power of two
+
+	// seen is no more than the replica's clock, as of the last batch that was noted.
+	seen  causal.Clock
+	floor causal.Clock
+	// before has, for each origin, the counter before its first noted edit. It is nil once the window has settled.
+	before     causal.Clock
+	references []*reference // oldest first
+	shared     causal.Clock // what they all cover, or nil until that is next needed
+
+	// The listed edits are a ring. The latest of each bucket of keys leads to the earlier ones.
+	ring    []listedEdit
+	buckets []uint32 // the count at which each one's latest was listed
+	listed  uint32   // counts them, and may wrap
+	credit  int      // bounds the work of keeping old edits in the ring
+}
+
+type listedEdit struct {
+	dot  causal.Dot
+	hash uint32 // of its key
+	back uint32 // how many places earlier the last of its bucket is, or zero
+}
+
+// reset forgets everything, as when the records have changed without edits. The window then says no until it has settled.
+func (w *window) reset(c *catalog) {
+	*w = window{
+		catalog: c, retirements: w.retirements, capacity: w.capacity,
+		seen: causal.Clock{}, floor: causal.Clock{}, before: causal.Clock{},
+	}
+}
+
+func (w *window) settled() bool { return w.before == nil }
+
+// settle is given a clock that the replica has had since the reset. Every batch up to that time must have been noted.
+//
+// The floor stays below the edits that have been listed. Some may be this member's own, which the others' references
+// will not cover until they have been sent.
+func (w *window) settle(clock causal.Clock) {
+	w.seen.Join(clock)
+	for origin, counter := range clock {
+		if before, noted := w.before[origin]; noted {
+			counter = min(counter, before)
+		}
+		w.floor.Raise(causal.Dot{Origin: origin, Counter: counter})
+	}
+	heard := w.references
+	w.before, w.references = nil, nil
+	for _, r := range heard {
+		w.adopt(r)
+	}
+}
+
+// noteBatch comes before the batch's edits are given to note.
+func (w *window) noteBatch(b *causal.Batch) {
+	if w.seen[b.First.Origin] = b.First.Counter + uint64(len(b.Edits)) - 1; w.settled() {
+		return
+	}
+	// A clock leaves out the origins that its retirements imply, so the floor must cover those retirements.
+	if b.Edits[0].Key == causal.RetireKey {
+		w.before[b.First.Origin] = b.Last().Counter
+	} else if _, noted := w.before[b.First.Origin]; !noted {
+		w.before[b.First.Origin] = b.First.Counter - 1
+	}
+}
+
+// hear reports whether an edit announces a reference, and the window has taken that in.
+func (w *window) hear(e *causal.Edit) bool {
+	r := parseAnnouncement(e.Terms, w.catalog.id)
+	if r == nil {
+		return false
+	}
+	r.heardAt, r.listed = time.Now(), w.listed
+	return w.adopt(r)
+}
+
+// adopt keeps a reference if that covers the floor. Until the window has settled, it keeps any.
+func (w *window) adopt(r *reference) bool {
+	if w.settled() && !r.clock.CoversAll(w.floor) && !w.retire(r) {
+		return false
+	}
+	w.references, w.shared = append(w.references, r), nil
+	w.references = slices.Delete(w.references, 0, max(len(w.references)-referencesMax, 0))
+	return true
+}
+
+// retire reports whether a reference covers the floor by way of retirements. If so, its clock becomes the floor.
+func (w *window) retire(r *reference) bool {
+	table := w.retirements()
+	for origin := range w.floor.Beyond(r.clock) {
+		if table.Last(origin) == 0 {
+			return false
+		}
+	}
+	if !table.Expand(r.clock).CoversAll(w.floor) {
+		return false
+	}
+	w.floor, w.references = r.clock.Clone(), nil
+	return true
+}
+
+// reference returns the one with an ID, or nil.
+func (w *window) reference(wanted id) *reference {
+	for _, r := range slices.Backward(w.references) {
+		if r.id == wanted {
+			return r
+		}
+	}
+	return nil
+}
+
+// has reports whether the replica has had every edit under a reference.
+func (w *window) has(r *reference) bool {
+	for len(r.lacking) > 0 && w.seen.Covers(r.lacking[len(r.lacking)-1]) {
+		r.lacking = r.lacking[:len(r.lacking)-1]
+	}
+	return w.settled() && len(r.lacking) == 0
+}
+
+// unchanged reports whether the indexed fields of the key with a hash are as they are under one of the references.
+func (w *window) unchanged(hash uint32, r *reference) bool {
+	if !w.has(r) {
+		return false
+	} else if len(w.ring) == 0 {
+		return true
+	}
+	age := w.listed - *w.bucket(hash)
+	for range chainMax {
+		if age >= uint32(len(w.ring)) {
+			return true
+		}
+		e := w.at(w.listed - age)
+		if e.hash == hash && !r.clock.Covers(e.dot) {
+			return false
+		} else if e.back == 0 {
+			return true
+		}
+		age += e.back
+	}
+	return false
+}
+
+var keySeed = maphash.MakeSeed()
+
+func hashKey(key string) uint32 { return uint32(maphash.String(keySeed, key)) }
+
+func (w *window) bucket(hash uint32) *uint32 { return &w.buckets[hash&uint32(len(w.buckets)-1)] }
+
+// at returns the edit that made the count some number.
+func (w *window) at(count uint32) *listedEdit { return &w.ring[(count-1)&uint32(w.capacity-1)] }
+
+// note lists an edit that may change an index.
+func (w *window) note(hash uint32, dot causal.Dot) {
+	w.credit = min(w.credit+1, w.capacity/2)
+	if len(w.ring) < w.capacity {
+		w.grow()
+	} else {
+		for oldest := w.at(w.listed + 1); !w.drop(oldest.dot); oldest = w.at(w.listed + 1) {
+			w.credit--
+			w.link(oldest.hash, oldest.dot)
+		}
+	}
+	w.link(hash, dot)
+}
+
+// link puts an edit in the ring's next place. A bucket that is empty, or has wrapped, only leads to other keys' edits.
+func (w *window) link(hash uint32, dot causal.Dot) {
+	w.listed++
+	latest := w.bucket(hash)
+	e := listedEdit{dot: dot, hash: hash}
+	if back := w.listed - *latest; back < uint32(len(w.ring)) {
+		e.back = back
+	}
+	*w.at(w.listed), *latest = e, w.listed
+}
+
+// grow adds a place to a ring that is not full yet.
+func (w *window) grow() {
+	const bucketsMin = 64
+	if w.ring = append(w.ring, listedEdit{}); 2*len(w.ring) <= len(w.buckets) {
+		return
+	}
+	w.buckets, w.listed = make([]uint32, max(2*len(w.buckets), bucketsMin)), 0
+	for _, e := range w.ring[:len(w.ring)-1] {
+		w.link(e.hash, e.dot)
+	}
+}
+
+// drop puts a listed edit under the floor, and gives up the references that do not cover it.
+// It declines if that would cost even the newest. The edit is then usually one that this member made while it was cut off.
+func (w *window) drop(dot causal.Dot) (dropped bool) {
+	if len(w.references) > 0 && w.shared == nil {
+		w.shared = w.references[0].clock.Clone()
+		for _, r := range w.references[1:] {
+			w.shared.Meet(r.clock)
+		}
+	}
+	if len(w.references) > 0 && !w.shared.Covers(dot) {
+		newest := w.references[len(w.references)-1]
+		if w.credit > 0 && !newest.clock.Covers(dot) && w.retirements().Last(dot.Origin) == 0 {
+			return false
+		}
+		w.references = slices.DeleteFunc(w.references, func(r *reference) bool { return !r.clock.Covers(dot) })
+		w.shared = nil
+	}
+	w.floor.Raise(dot)
+	return true
+}
