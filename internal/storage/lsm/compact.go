@@ -306,7 +306,12 @@ func (t *Tree) SizeBelow(fence []byte) (size int64) {
 func (t *Tree) CompactBelow(ctx context.Context, fence []byte) error {
 	t.compactor.queued.Add(1)
 	defer t.compactor.queued.Add(-1)
-	for from := []byte{}; from != nil && isBelow(from, fence); {
+	return t.compactPartitions(ctx, []byte{}, fence)
+}
+
+// compactPartitions rewrites those that have keys from one up to another, or to the end if that is nil.
+func (t *Tree) compactPartitions(ctx context.Context, from, to []byte) error {
+	for from != nil && isBelow(from, to) {
 		if err := t.compactor.compacting.LockContext(ctx); err != nil {
 			return err
 		}

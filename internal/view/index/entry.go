@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"slices"
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/view/selector"
@@ -103,13 +104,21 @@ func linksOf(state []byte) (below tuple) {
 	return below
 }
 
-// foldHistories is the tree's merge operator. It joins histories, and leaves out the states that no version from oldest on can see.
-func foldHistories(b []byte, histories [][]byte, whole bool, oldest version) ([]byte, error) {
+// foldHistories is the tree's merge operator. It joins histories, and keeps only the last state and those that
+// some leased versions can see. A state that every such version can see is said to hold from zero.
+func foldHistories(b []byte, histories [][]byte, whole bool, leased []version) ([]byte, error) {
 	var from version
 	var state []byte
 	start, held := len(b), false
+	leasesBelow := func(v version) int {
+		n, _ := slices.BinarySearch(leased, v)
+		return n
+	}
 	keep := func() {
-		if held && (len(state) > 0 || !whole || len(b) > start) {
+		if leasesBelow(from) == 0 {
+			from = 0
+		}
+		if len(state) > 0 || !whole || len(b) > start {
 			b = appendEvent(b, from, state)
 		}
 	}
@@ -117,10 +126,7 @@ func foldHistories(b []byte, histories [][]byte, whole bool, oldest version) ([]
 		r := codec.NewReader(history)
 		for r.More() {
 			next := r.Uint()
-			if next <= oldest {
-				next = 0
-			}
-			if next != from {
+			if held && leasesBelow(from) < leasesBelow(next) {
 				keep()
 			}
 			from, state, held = next, r.Bytes(), true
@@ -129,6 +135,8 @@ func foldHistories(b []byte, histories [][]byte, whole bool, oldest version) ([]
 			return b, errBadEntry
 		}
 	}
-	keep()
+	if held {
+		keep()
+	}
 	return b, nil
 }

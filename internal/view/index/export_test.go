@@ -123,3 +123,15 @@ func (s *Set) CompareWithDocuments(ctx context.Context) error {
 	}
 	return err
 }
+
+// Stored counts the first index's entries and rows, dead or alive, in all its tables and memtables.
+func (s *Set) Stored() uint64 { return s.all()[0].tree.Entries() }
+
+// StepsThroughEntries counts those of a walk through all the first index's entries.
+func (s *Set) StepsThroughEntries() int {
+	walk := s.all()[0].tree.Walk()
+	defer walk.Close()
+	for walk.Seek([]byte{tableEntries}, []byte{tableRows}); walk.Next(); {
+	}
+	return walk.Steps()
+}

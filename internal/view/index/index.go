@@ -51,6 +51,8 @@ type checkpoint struct {
 	AnyDigest uint64
 	// Decoded says that no row is of a document that could not be decoded here. Another member may have another row for one.
 	Decoded bool
+	// Removed counts the entries that have gone since they were last all rewritten.
+	Removed uint64
 }
 
 // An index is this member's copy of one, from its opening until it is dropped or fails.
@@ -61,6 +63,7 @@ type index struct {
 	opening uint64
 	opened  time.Time
 	leases  leases
+	purger  purger
 	status  atomic.Pointer[Status]
 	// unproven says that an earlier opening has failed, and this one has saved nothing yet.
 	unproven atomic.Bool
@@ -112,7 +115,6 @@ func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
 		ix.fail(err)
 	}
 	ix.flushedTo = ix.Position
-	ix.leases.expire(ix.Version)
 	ix.publish()
 	return ix
 }
@@ -126,7 +128,7 @@ func (s *Set) load(ix *index, now *kv.Moment) error {
 		// Compaction then gives every entry to the merge operator, which forgets its past.
 		Replicated: lsm.Range{From: []byte{tableEntries}, To: []byte{tableRows}},
 		MergeOperator: func(b []byte, histories [][]byte, whole bool) ([]byte, error) {
-			return foldHistories(b, histories, whole, ix.leases.oldest.Load())
+			return foldHistories(b, histories, whole, ix.leases.versions())
 		},
 		Check:         func(metadata []byte) error { return s.resume(ix, metadata) },
 		BeforeFlushed: func() error { return s.eng.Log().Sync(ix.ctx, s.eng.Log().Head()) }, // or a crash could take back what the index has
@@ -190,7 +192,7 @@ func (ix *index) flush() {
 	if len(ix.writes) > 0 {
 		panic("flush an index whose checkpoint is ahead of its tree")
 	}
-	ix.leases.expire(ix.Version)
+	ix.leases.expire()
 	ix.Opening = ix.opening
 	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
 	ix.lastFlush = ix.tree.Freeze(metadata)
@@ -275,6 +277,7 @@ func (ix *index) replace(key string, old, next *row, position uint64) {
 	for terms := range old.entries(fields) {
 		if _, stays := next.find(&terms, fields); !stays {
 			ix.addToDigests(&terms, -ix.writeEntry(key, &terms, nil, position))
+			ix.Removed++
 		}
 	}
 	for terms, below := range next.entries(fields) {

@@ -144,7 +144,9 @@ func (s *Set) search(ctx context.Context, pace *pace, q *Query, p *plan, after *
 	defer now.Close()
 	pg := s.newPage(ctx, pace, q, now, from)
 	pg.answer.Index, pg.footprint.ix = p.ix.Name, p.ix
-	err = p.walk(pg)
+	if err = p.walk(pg); after == nil && err != errPageFull {
+		p.ix.leases.end(from.version)
+	}
 	return pg.finish(changes.lastChange(&pg.footprint), err)
 }
 

@@ -22,6 +22,7 @@ func (s *Set) Scrub(ctx context.Context, rest func(ctx context.Context, bytes in
 		open := !ix.failed()
 		if open {
 			ix.queries.Add(1)
+			ix.purger.scrubbed = true
 		}
 		if s.lock.Unlock(); open && s.scrub(ctx, ix, rest) {
 			damaged++
@@ -82,7 +83,7 @@ func (s *Set) audit(ctx context.Context, ix *index, rest func(ctx context.Contex
 			return err
 		}
 	}
-	if want != 0 {
+	if ix.leases.end(at); want != 0 {
 		return errStrayEntries
 	}
 	return nil

@@ -144,6 +144,7 @@ func (s *Set) run() {
 				defer s.tend()
 				_ = s.reconcile(now) // the calls that need the declarations report it
 			}
+			s.purge()
 			if reached, err = s.follower.advance(s.ctx, now); reached && !time.Now().Before(buildDue) {
 				began := time.Now()
 				built = s.build(now)

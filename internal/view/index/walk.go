@@ -27,6 +27,7 @@ type walker struct {
 	lastItem []byte
 	// stoppedAt is the last entry that was looked at, unless the walk went through all its ranges.
 	stoppedAt []byte
+	visited   int // entries in the range in hand
 	// candidates wait to be read together.
 	candidates []candidate
 	expander   *envelope.Expander
@@ -106,8 +107,9 @@ func (w *walker) forward(ranges []lsm.Range) error {
 	entries := w.ix.tree.Walk()
 	defer entries.Close()
 	for _, r := range ranges {
+		steps := entries.Steps()
 		entries.Seek(r.From, r.To)
-		if err := w.visitAll(entries); err != nil {
+		if err := w.visitRange(entries, r, steps); err != nil {
 			return err
 		}
 	}
@@ -120,7 +122,7 @@ func (w *walker) backward(ranges []lsm.Range) error {
 	for _, r := range slices.Backward(ranges) {
 		entries := snapshot.Walk()
 		entries.SeekBack(r.From, r.To)
-		err := w.visitAll(entries)
+		err := w.visitRange(entries, r, 0)
 		if _ = entries.Close(); err != nil {
 			return err
 		}
@@ -128,9 +130,24 @@ func (w *walker) backward(ranges []lsm.Range) error {
 	return nil
 }
 
+// visitRange is visitAll, and tells the index if the walk has mostly met dead entries since it had made so many steps.
+func (w *walker) visitRange(entries *lsm.Walk, keys lsm.Range, steps int) error {
+	w.visited = 0
+	err := w.visitAll(entries)
+	if wasted := entries.Steps() - steps - usualSteps*w.visited; wasted > wastedMin {
+		if w.stoppedAt != nil {
+			keys = upTo([]lsm.Range{keys}, w.stoppedAt, w.page.q.Reverse)[0]
+		}
+		w.ix.purger.noteWaste(keys, wasted)
+		w.page.set.wake.Send()
+	}
+	return err
+}
+
 func (w *walker) visitAll(entries *lsm.Walk) error {
 	for ; entries.Valid(); entries.Next() {
 		var err error
+		w.visited++
 		if state := stateAt(entries.Value(), w.page.cursor.version); len(state) > 0 {
 			err = w.visit(entries.Key(), state)
 		}

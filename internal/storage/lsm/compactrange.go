@@ -1,0 +1,23 @@
+package lsm
+
+import "context"
+
+// CompactRange rewrites the partitions that hold some keys, in the time that is spare.
+func (t *Tree) CompactRange(ctx context.Context, keys Range) error {
+	return t.compactPartitions(ctx, keys.From, keys.To)
+}
+
+// RewriteBytes returns about how much CompactRange would read.
+func (t *Tree) RewriteBytes(keys Range) (bytes int64) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, p := range t.current.partitions {
+		if p.overlaps(keys.span()) {
+			bytes += p.bytes()
+		}
+	}
+	return bytes
+}
+
+// Steps counts the entries that the walk has read, with those of the keys that had no value.
+func (w *Walk) Steps() int { return w.merge.taken }
