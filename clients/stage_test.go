@@ -44,11 +44,17 @@ type stage struct {
 }
 
 func newStage(t *testing.T) *stage {
+	binary, err := cluster.Build(t.Context(), t.TempDir())
+	must(t, err)
+	return newStageOf(t, binary)
+}
+
+// newStageOf is newStage with the members of some program.
+func newStageOf(t *testing.T, binary string) *stage {
 	s := &stage{pages: http.NewServeMux()}
 	s.site = httptest.NewServer(s.pages)
 	t.Cleanup(s.site.Close)
-	binary, err := cluster.Build(t.Context(), t.TempDir())
-	must(t, err)
+	var err error
 	s.Cluster, err = cluster.Found(t.Context(), cluster.Config{
 		Binary: binary, Dir: t.TempDir(), Members: 2, Names: []string{"york", "leeds"}, Links: &shaper.Links{},
 		Flags: []string{"--gossip-interval", "100ms", "--memory", "64MiB", "--keep-changes", "1h", "--cors-origin", s.site.URL},

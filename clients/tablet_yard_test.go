@@ -44,8 +44,11 @@ type yard struct {
 type grant struct{ ID, Token string }
 
 // newTabletStage returns a stage whose site serves the packed client.
-func newTabletStage(t *testing.T) *stage {
-	s, project := newStage(t), installPackage(t)
+func newTabletStage(t *testing.T) *stage { return serveTablet(t, newStage(t)) }
+
+// serveTablet adds the page that runs a tablet to a stage's site.
+func serveTablet(t *testing.T, s *stage) *stage {
+	project := installPackage(t)
 	run(t, ".", "cp", "-r", "testdata/tablet", project)
 	s.pages.Handle("/", http.FileServer(http.Dir(project)))
 	s.pages.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {

@@ -39,6 +39,8 @@ var claims = map[string][]feature{
 	"1.1-rename-unstable": {madeBy("1.1.0", 2), killed, creweIsBehind, hasDocuments, hasRename},
 	"2.0-stopped":         {madeBy("2.0.0", 3), stopped, atOneClock, hasDocuments, hasDictionary},
 	"2.0-killed":          {madeBy("2.0.0", 3), killed, diverged, hasDocuments, hasDictionary},
+	"3.0-stopped":         {madeBy("3.0.0", 3), stopped, atOneClock, hasDocuments, hasDictionary},
+	"3.0-killed":          {madeBy("3.0.0", 3), killed, diverged, hasDocuments, hasDictionary},
 }
 
 func TestEveryFixtureUnpacksAndHasWhatItClaims(t *testing.T) {

@@ -1,6 +1,7 @@
 package migrate_test
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"os/exec"
@@ -13,8 +14,47 @@ import (
 	"depotledger.example/depot/internal/storage/disk"
 )
 
+// atEachLevel runs a test on the killed members of each release of format 3, as they were and after a raise.
+func atEachLevel(t *testing.T, test func(t *testing.T, members []*member)) {
+	for _, name := range []string{"2.0-killed", "3.0-killed"} {
+		for _, raised := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " raised=", raised), func(t *testing.T) {
+				_, members := unpack(t, name)
+				if york := members[0]; raised {
+					york.start()
+					must(t, york.node.Format().Raise())
+					york.stop()
+				}
+				test(t, members)
+			})
+		}
+	}
+}
+
+func TestMembersOfFormat3AgreeThroughARaiseAsTheOldProgramDid(t *testing.T) {
+	atEachLevel(t, func(t *testing.T, members []*member) {
+		for range 2 {
+			for _, m := range members {
+				m.start()
+			}
+			converge(t, members...)
+			for _, m := range members {
+				if m.shows(m.old.Agreed); m.node.Format().Level() != members[0].node.Format().Level() {
+					t.Errorf("%s is not at York's level", m.name)
+				}
+			}
+			for _, m := range members {
+				m.stop()
+			}
+		}
+	})
+}
+
 func TestAFolderOfFormat3OpensUnconvertedWithItsDeclarations(t *testing.T) {
-	_, members := unpack(t, "2.0-killed")
+	atEachLevel(t, opensWithItsDeclarations)
+}
+
+func opensWithItsDeclarations(t *testing.T, members []*member) {
 	york := members[0]
 	york.start()
 	if disk.Exists(york.disk, filepath.Join(dataDir, migrate.OldDir)) {
@@ -35,7 +75,7 @@ func TestAFolderOfFormat3OpensUnconvertedWithItsDeclarations(t *testing.T) {
 }
 
 func TestTheRetryKeysAndSessionsOfFormat3StillHold(t *testing.T) {
-	for _, name := range []string{"2.0-stopped", "2.0-killed"} {
+	for _, name := range []string{"2.0-stopped", "2.0-killed", "3.0-stopped", "3.0-killed"} {
 		f, members := unpack(t, name)
 		for i, m := range members {
 			m.start()
@@ -51,7 +91,10 @@ func TestTheRetryKeysAndSessionsOfFormat3StillHold(t *testing.T) {
 }
 
 func TestTheContextsAndTagsOfFormat3StandForWhatTheirReadsShowed(t *testing.T) {
-	_, members := unpack(t, "2.0-killed")
+	atEachLevel(t, contextsAndTagsStand)
+}
+
+func contextsAndTagsStand(t *testing.T, members []*member) {
 	york := members[0]
 	york.start()
 	remove := func(path string, read []byte) {
