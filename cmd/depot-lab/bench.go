@@ -26,7 +26,7 @@ type benchCmd struct {
 	Wide    bench.Wide       `kong:"cmd,help='600 members, some of them away.',set='members=600',set='records=20000',set='rate=1000',set='warmup=15s',set='duration=45s',set='sample=20',set='memory=32MiB'"`
 	Storm   bench.Storm      `kong:"cmd,help='600 members all edit one record.',set='members=600',set='records=20000',set='rate=1000',set='duration=60s',set='sample=20',set='memory=32MiB'"`
 	Zipf    bench.Zipf       `kong:"cmd,name='storm-zipf',help='16 members, with updates skewed by Zipf 0.99.',set='members=16',set='records=2000000',set='rate=25000',set='duration=60s'"`
-	Split   bench.Split      `kong:"cmd,help='600 members in two halves until the logs have rolled, then healed.',set='members=600',set='records=20000',set='rate=1000',set='duration=90s',set='sample=20',set='memory=32MiB',set='log_limit=2MiB'"`
+	Split   bench.Split      `kong:"cmd,help='600 members in two halves until the logs have rolled, then healed under load.',set='members=600',set='records=20000',set='rate=1000',set='duration=90s',set='sample=20',set='memory=32MiB',set='log_limit=2MiB'"`
 	Kill    bench.Kill       `kong:"cmd,name='split-kill',help='A tenth of 600 members killed under load.',set='members=600',set='records=20000',set='rate=1000',set='duration=50s',set='sample=20',set='memory=32MiB'"`
 	Thin    bench.Thin       `kong:"cmd,help='One member on a thin line: how its own edits get out, and what it says.',set='members=9',set='records=20000',set='rate=100',set='duration=60s'"`
 	Edges   bench.Edges      `kong:"cmd,help='One member as the parent of edges, the first of them on 2 Mbit/s.',set='members=2',set='records=3200000',set='rate=2000',set='duration=10m',set='sample=30'"`

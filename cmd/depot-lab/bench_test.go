@@ -91,14 +91,14 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"storm" + small:                                "siblings_max resolved_context other_keys_p99",
 		"storm --documents" + small:                    "counter_increments counter_context other_keys_p99",
 		"storm-zipf" + small:                           "other_keys_p99",
-		"split" + small:                                "back_to_current_max identical_after rounds_beyond_transfer",
-		"split" + quietFirstHalf + small:               "back_to_current_max",
+		"split --after 8s" + small:                     "back_to_current_max live_after rounds_beyond_transfer identical_after_the_load",
+		"split --after 8s" + quietFirstHalf + small:    "back_to_current_max",
 		"thin --flap 500ms" + small:                    "own_edits_everywhere_max lag_reported",
 		"opening" + small:                              "new_member_answers_after",
 		"split-kill" + small:                           "survivors_p99_worst_round normal_again_after",
 		"hollin" + small + " --duration 8s --quiet 3s": "members_away_mean back_to_current_max",
 
-		"hollin --documents --index --edges 2" + small + " --duration 8s --quiet 3s": "everywhere_p99_worst_10s",
+		"hollin --documents --indexes 3 --edges 2" + small + " --duration 8s --quiet 3s": "everywhere_p99_worst_10s",
 	} {
 		name, _, _ := strings.Cut(line, small)
 		runs.Go(func() error {

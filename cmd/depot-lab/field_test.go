@@ -5,135 +5,136 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"depotledger.example/depot/internal/lab/cluster"
-	"depotledger.example/depot/internal/lab/field"
 )
 
-// returns counts the returns that a report gives, after absences of any length.
-func returns(report string) (n int) {
-	for _, match := range regexp.MustCompile(`the worst of (\d+);`).FindAllStringSubmatch(report, -1) {
-		count, _ := strconv.Atoi(match[1])
-		n += count
-	}
-	return n
+// A smallField is the recipe of docs/testing.md, with several machines in one.
+type smallField struct {
+	*testing.T
+	dir, kit string
+	ctx      context.Context
+	machines sync.WaitGroup
 }
 
-// This is the recipe of docs/testing.md, with two machines in one.
-func TestARunAcrossMachinesIsFilledRunAndReportedInParts(t *testing.T) {
-	t.Parallel()
-	must := func(out string, err error) string {
-		t.Helper()
-		if err != nil {
-			t.Fatalf("%v\n%s", err, out)
-		}
-		return out
-	}
+// foundField makes a kit whose ports are from port on, which must be below those that the kernel gives out.
+func foundField(t *testing.T, port int, flags string) *smallField {
 	dir := t.TempDir()
-	kit, results, self := filepath.Join(dir, "kit"), filepath.Join(dir, "results"), filepath.Join(dir, "depot-lab")
+	f, self := &smallField{T: t, dir: dir, kit: filepath.Join(dir, "kit"), ctx: t.Context()},
+		filepath.Join(dir, "depot-lab")
 	built, err := exec.Command("go", "build", "-o", self).CombinedOutput()
-	must(string(built), err)
-	port := 20_000 + rand.IntN(10_000) // below those that the kernel gives out
-	must(lab(t, fmt.Sprint("field found --hosts 127.0.0.1,127.0.0.1 --each 2 --records 500 --edges 4 --seed 9 --port ", port), kit,
-		"--depot", must(cluster.Build(t.Context(), dir)), "--lab", self))
-	on := func(machine int) []string {
-		return []string{kit, "--machine", fmt.Sprint(machine), "--data", filepath.Join(dir, "data")}
-	}
-	for machine := range 2 {
-		must(lab(t, "field fill", on(machine)...))
-	}
-
-	ctx, stop := context.WithCancel(t.Context())
-	var machines sync.WaitGroup
-	defer machines.Wait()
-	defer stop()
-	line := "field run --rate 100 --warmup 4s --duration 8s --kill-at 5s --down 2s --load=--quiet=3s"
-	for machine := range 2 {
-		args := append(append(strings.Fields(line), on(machine)...), "--out", filepath.Join(results, fmt.Sprint(machine)))
-		machines.Go(func() {
-			if err := run(ctx, args, io.Discard, io.Discard); err != nil {
-				t.Error(err)
-				stop()
-			}
-		})
-	}
-	awaitBoth := func(file string) (found []string) {
-		for ; len(found) < 2 && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			found, _ = filepath.Glob(filepath.Join(results, "*", file))
-		}
-		return found
-	}
-	serving := awaitBoth(field.ServingFile) // which may take any time on a busy machine
-	start := fmt.Appendln(nil, time.Now().Unix()+3)
-	for _, file := range serving {
-		must("", os.WriteFile(filepath.Join(filepath.Dir(file), field.StartFile), start, 0o644))
-	}
-	awaitBoth(field.DoneFile)
-
-	out := must(lab(t, "report --away d001=0s-1s", results))
-	wantFigures(t, out, "everywhere_p99 everywhere_p99_worst_10s wire_bytes back_to_current_max clock_offset_max core_idle_min")
-	if !strings.Contains(out, "nothing lost, and 4 equal replicas") || returns(out) < 2 {
-		t.Errorf("there is no verdict, or the killed member's return is missing, in:\n%s", out)
-	}
-	if out := must(lab(t, "report --cut 0=0s-1s", results)); returns(out) < 3 {
-		t.Errorf("a machine's two members were not both away in:\n%s", out)
-	}
-	if profiles, _ := filepath.Glob(filepath.Join(results, "1", "d001", "*.prof")); len(profiles) != 2 {
-		t.Errorf("the profiles are %v, want two", profiles)
-	}
-
-	must("", os.Remove(filepath.Join(results, "0", "d002", "0002.result")))
-	if out, err := lab(t, "report", results); err == nil {
-		t.Errorf("with a result missing, the report was:\n%s", out)
-	}
-	if out := must(lab(t, "report --partial", results)); !strings.Contains(out, "PARTIAL") {
-		t.Errorf("a partial report does not say so:\n%s", out)
-	}
+	f.must(string(built), err)
+	f.must(lab(t, fmt.Sprint("field found --records 500 --seed 9 --rate 100 --cut-at 0 --quiet 1s --port ", port, " ",
+		flags), f.kit,
+		"--depot", f.must(cluster.Build(t.Context(), dir)), "--lab", self))
+	t.Cleanup(f.machines.Wait) // after the test's context has ended
+	return f
 }
 
-func TestAMachineOfARunServesThoughAnotherNeverStarts(t *testing.T) {
-	t.Parallel()
-	must := func(out string, err error) string {
-		t.Helper()
-		if err != nil {
-			t.Fatalf("%v\n%s", err, out)
-		}
-		return out
+func (f *smallField) must(out string, err error) string {
+	f.Helper()
+	if err != nil {
+		f.Fatalf("%v\n%s", err, out)
 	}
-	dir := t.TempDir()
-	kit, self := filepath.Join(dir, "kit"), filepath.Join(dir, "depot-lab")
-	built, err := exec.Command("go", "build", "-o", self).CombinedOutput()
-	must(string(built), err)
-	port := 10_000 + rand.IntN(7_000) // below the other run's, and those of the lab's clusters, since a peer port is taken on every address
-	must(lab(t, fmt.Sprint("field found --hosts 127.0.0.1,127.0.0.1 --each 1 --records 100 --seed 9 --port ", port), kit,
-		"--depot", must(cluster.Build(t.Context(), dir)), "--lab", self))
-	first := []string{kit, "--machine", "0", "--data", filepath.Join(dir, "data")}
-	must(lab(t, "field fill", first...))
+	return out
+}
 
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	var machine sync.WaitGroup
-	defer machine.Wait()
-	defer stop()
-	args := append(strings.Fields(fmt.Sprint("field run --start ", time.Now().Unix()+120)), first...)
-	machine.Go(func() { // it is stopped before its load
-		t.Logf("the machine at port %d ended with: %v", port, run(ctx, append(args, "--out", filepath.Join(dir, "results")), io.Discard, io.Discard))
+func (f *smallField) out(machine int) string {
+	return filepath.Join(f.dir, "results", fmt.Sprint(machine))
+}
+
+func (f *smallField) runArgs(machine int) []string {
+	return []string{"field", "run", f.kit, "--machine", fmt.Sprint(machine), "--data", filepath.Join(f.dir, "data"),
+		"--out", f.out(machine)}
+}
+
+func (f *smallField) launch(machine int) {
+	f.machines.Go(func() {
+		if err := run(f.ctx, f.runArgs(machine), io.Discard, io.Discard); err != nil {
+			f.Errorf("machine %d: %v", machine, err)
+		}
 	})
-	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if answer, err := http.Get(fmt.Sprintf("http://127.0.0.1:%d/readyz", port+2)); err == nil {
-			if answer.Body.Close(); answer.StatusCode == http.StatusOK {
-				return
-			}
+}
+
+func (f *smallField) await(machine int, milestone string) string {
+	f.Helper()
+	return f.must(lab(f.T, fmt.Sprint("field progress --for 3m --machine ", machine, " --await ", milestone), f.kit,
+		"--out", f.out(machine)))
+}
+
+func (f *smallField) start(machine int) string {
+	f.Helper()
+	return f.must(lab(f.T, fmt.Sprint("field start --in 3s --machine ", machine), f.kit))
+}
+
+func (f *smallField) wantReport(flags string, texts ...string) {
+	f.Helper()
+	out := f.must(lab(f.T, "report "+flags, filepath.Join(f.dir, "results")))
+	for _, text := range texts {
+		if !strings.Contains(out, text) {
+			f.Errorf("there is no %q in:\n%s", text, out)
 		}
 	}
-	t.Error("its member never became ready")
+}
+
+func TestARunAcrossMachinesGoesThroughEveryStageFromOneFill(t *testing.T) {
+	t.Parallel()
+	f := foundField(t, 20_000+rand.IntN(10_000),
+		"--hosts 127.0.0.1,127.0.0.1 --each 2 --edges 4 --values documents --indexes 3 --aged 0.5"+
+			" --warmup 2s --duration 8s --kill-at 3s --down 2s --rise 2 --step 2s --recovery 2s --restart 4s --lead "+
+			"1s "+
+			"--split 1s --healed 3s")
+	// and the other fills as it starts
+	f.must(lab(t, "field fill --share-tables --machine 0", f.kit, "--data", filepath.Join(f.dir, "data")))
+	f.launch(0)
+	f.launch(1)
+	f.await(1, "ready")
+	if err := run(t.Context(), f.runArgs(0), io.Discard, io.Discard); err == nil {
+		t.Error("a second run began on a machine that has one")
+	}
+	first, _, _ := strings.Cut(f.start(1), ",")
+	if again := f.start(1); !strings.HasPrefix(again, first) {
+		t.Errorf("%s, and then %s", first, again)
+	}
+	if line := f.await(0, "rise"); !strings.Contains(line, "of 23;") {
+		t.Errorf("the progress is %q", line)
+	}
+	f.await(0, "done")
+	f.await(1, "done")
+
+	f.wantReport("", "Nothing was lost", "4 replicas had one clock", "the number of indexes is 3", "| the last | ",
+		"| µs an edit | ",
+		"| down for ", "## The rising load", "| 200 | ", "saw no split")
+	f.wantReport("--cut 0=2s-3s --cut 1=19s-20s", "| cut off for 1 s, from second 2 | ", "s after the heal | half")
+	if profiles, _ := filepath.Glob(filepath.Join(f.dir, "results", "*", "rise-200.*.prof")); len(profiles) == 0 {
+		t.Error("the rise has no profile")
+	}
+	f.must("", os.Remove(filepath.Join(f.out(0), "0002.result")))
+	f.wantReport("", "Members [2] left no result")
+}
+
+func TestARunGoesOnWithoutItsFirstMachineAndTakesInALateOne(t *testing.T) {
+	t.Parallel()
+	// The ports are below the other run's, and those of the lab's clusters, since a peer port is taken on every
+	// address.
+	f := foundField(t, 10_000+rand.IntN(7_000), "--hosts 127.0.0.1,127.0.0.1,127.0.0.1,127.0.0.1 --each 1"+
+		" --warmup 1s --duration 8s --kill-at 0 --step 0 --split 0")
+	f.launch(1)
+	f.launch(2)
+	f.await(1, "serving")
+	f.await(2, "serving")
+	f.start(2)
+	f.await(1, "main-job")
+	f.launch(3)
+	for machine := 1; machine <= 3; machine++ {
+		f.await(machine, "done")
+	}
+	f.wantReport("", "Nothing was lost", "3 replicas had one clock", "Members [0] left no result.** 0 values",
+		"late for the start")
 }

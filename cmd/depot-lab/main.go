@@ -18,14 +18,13 @@ type commands struct {
 	Bench    benchCmd    `cmd:"" help:"Run a standard benchmark on this machine."`
 	Record   recordCmd   `cmd:"" help:"Record real members under faults of disks and operators too, and judge them by the list of promises."`
 	Field    fieldCmd    `cmd:"" help:"Run several members on each of many machines."`
-	Report   reportCmd   `cmd:"" help:"Check the results of a run across machines, and print its figures."`
+	Report   reportCmd   `cmd:"" help:"Check the results of a run across machines, and print where its time went."`
 	Simulate simulateCmd `cmd:"" help:"Predict how fast edits spread, with real protocol cores on modelled machines."`
 	Versus   versusCmd   `cmd:"" help:"Measure a replica that only applies, in Depot Ledger, NATS, PostgreSQL or Valkey."`
 	Fixtures fixturesCmd `cmd:"" help:"Have the programs of earlier releases write the folders that test migration."`
 	Resume   resumeCmd   `cmd:"" help:"Resume a member in a QEMU guest from a snapshot of its memory, and check that no write is lost."`
 	Cutover  cutoverCmd  `cmd:"" help:"Upgrade real members from release 1.1 under load, and check that no write is lost."`
 	Seed     seedCmd     `cmd:"" help:"Fill a founder with the workload's records, before its first start."`
-	Load     loadCmd     `cmd:"" help:"Be one depot's crews and observer, in a run across machines."`
 }
 
 // exitStatus is the error of a child process that has already said what went wrong.

@@ -10,18 +10,17 @@ import (
 	"strings"
 	"time"
 
-	"depotledger.example/depot/internal/lab/bench"
 	"depotledger.example/depot/internal/lab/load"
 	"depotledger.example/depot/internal/lab/report"
 )
 
 type reportCmd struct {
 	Dirs []string `arg:"" type:"existingdir" help:"Folders that hold the results, at any depth."`
-	Away []string `sep:"none" placeholder:"NAME,NAME=FROM-TO" help:"Members that were out of reach for a time, counted from the start, as in d017,d204=60s-3m."`
-	Cut  []string `sep:"none" placeholder:"MACHINE,MACHINE=FROM-TO" help:"The same for all the members of some machines. Either flag also takes Unix times."`
-	// Partial saves the figures of a run that lost some members. It is off since those may flatter it. Turn it on if the run cannot be repeated.
-	// The gain was not measured, and there is no journal entry.
-	Partial bool `help:"Print figures although some members have no audited result, and say so among them."`
+	Mbit float64  `default:"100" help:"Each member's line, to work out what a return needs."`
+	Cut  []string `sep:"none" placeholder:"MACHINE,MACHINE=FROM-TO" help:"A cut that the probes have missed, as in 11,12=60s-3m."`
+	// Wrong saves the figures of a run whose audit has failed. It is off since such figures do not count. Turn it on to
+	// look for the cause. See journal/one-fill-for-a-run.md.
+	Wrong bool `help:"Print the figures although the audit has failed, and say so above them."`
 }
 
 func (c reportCmd) Run(out io.Writer) error {
@@ -29,51 +28,42 @@ func (c reportCmd) Run(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	away, err := c.absences(results)
+	cuts, err := parseCuts(c.Cut)
 	if err != nil {
 		return err
 	}
-	run, err := report.NewRun(results, report.Excuses{Named: away, OwnWord: true})
+	run, err := report.NewField(results, cuts)
 	if err != nil {
 		return err
 	}
-	unfinished := run.Unfinished()
-	if len(unfinished) > 0 && !c.Partial {
-		return fmt.Errorf("members %v have no audited result\ntry: wait and gather again, or give --partial", unfinished)
+	verdict, err := run.Verdict()
+	if err != nil && !c.Wrong {
+		return fmt.Errorf("the run was wrong, and has no figures:\n%w\ntry: --wrong, to look for the cause", err)
+	} else if err != nil {
+		verdict = "**THE RUN WAS WRONG, and its figures do not count.**\n\n- " + strings.ReplaceAll(err.Error(), "\n",
+			"\n- ")
 	}
-	unaccounted, err := run.Verify()
-	if err != nil {
-		return fmt.Errorf("the run was wrong, and has no figures:\n%w", err)
-	}
-	spreads := run.Spreads()
-	run.PrintTimeline(out, spreads)
-	if results[0].Placement != nil {
-		run.PrintCores(out)
-	}
-	run.PrintSlowest(out, spreads)
-	sheet := run.Sheet(spreads)
-	bench.SetHollinTargets(sheet, run.Plan.Rate)
-	if len(unfinished) == 0 && results[0].Final.Prefix != "" {
-		sheet.Note("verdict", "nothing lost, and %d replicas with equal clocks; each equals the others in its slice of about %d keys", len(results), results[0].Final.Keys)
-	} else if len(unfinished) == 0 {
-		sheet.Note("verdict", "nothing lost, and %d equal replicas of %d keys", len(results), results[0].Final.Keys)
-	} else {
-		sheet.Note("verdict", "PARTIAL: members %v were not checked, and %d values are gone that only they could have replaced",
-			unfinished, unaccounted)
-	}
-	sheet.Print(out)
-	return nil
+	run.PrintTable(out, verdict, c.Mbit)
+	return err
 }
 
+// readResults takes a member's result from the last folder that has one, so that a machine may be fetched twice.
 func readResults(dirs []string) (results []*load.Result, err error) {
+	places := map[int]int{}
 	for _, dir := range dirs {
 		err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
 			if err != nil || !strings.HasSuffix(path, load.FileSuffix) {
 				return err
 			}
 			result, err := load.ReadFile(path)
-			results = append(results, result)
-			return err
+			if err != nil {
+				return err
+			} else if i, seen := places[result.Member]; seen && results[i].Plan.Start.Equal(result.Plan.Start) {
+				results[i] = result
+			} else {
+				places[result.Member], results = len(results), append(results, result)
+			}
+			return nil
 		})
 		if err != nil {
 			return nil, err
@@ -85,47 +75,20 @@ func readResults(dirs []string) (results []*load.Result, err error) {
 	return results, nil
 }
 
-// absences returns the periods of --away and --cut, by the member's name.
-func (c reportCmd) absences(results []*load.Result) (map[string][]report.Period, error) {
-	start := results[0].Plan.Start
-	away, awayErr := parsePeriods(c.Away, start)
-	cut, cutErr := parsePeriods(c.Cut, start)
-	if err := errors.Join(awayErr, cutErr); err != nil {
-		return nil, err
-	}
-	for machine, periods := range cut {
-		found := false
-		for _, r := range results {
-			if r.Placement != nil && strconv.Itoa(r.Placement.Machine) == machine {
-				away[r.Name], found = append(away[r.Name], periods...), true
-			}
-		}
-		if !found {
-			return nil, fmt.Errorf("no result is from machine %q", machine)
-		}
-	}
-	return away, nil
-}
-
-func parsePeriods(flags []string, start time.Time) (map[string][]report.Period, error) {
-	parse := func(text string) (time.Duration, error) {
-		if unix, err := strconv.ParseFloat(text, 64); err == nil && unix > 0 {
-			return time.UnixMilli(int64(unix * 1000)).Sub(start), nil
-		}
-		return time.ParseDuration(text)
-	}
-	periods := map[string][]report.Period{}
+func parseCuts(flags []string) (map[int][]report.Period, error) {
+	cuts := map[int][]report.Period{}
 	for _, flag := range flags {
-		names, period, _ := strings.Cut(flag, "=")
+		machines, period, _ := strings.Cut(flag, "=")
 		first, last, _ := strings.Cut(period, "-")
-		from, fromErr := parse(first)
-		to, toErr := parse(last)
-		if fromErr != nil || toErr != nil || to <= from || to <= 0 {
-			return nil, fmt.Errorf("%s is not a list and a period of the run, as in d017,d204=60s-3m", flag)
-		}
-		for name := range strings.SplitSeq(names, ",") {
-			periods[name] = append(periods[name], report.Period{From: from, To: to})
+		from, fromErr := time.ParseDuration(first)
+		to, toErr := time.ParseDuration(last)
+		for text := range strings.SplitSeq(machines, ",") {
+			machine, err := strconv.Atoi(text)
+			if errors.Join(err, fromErr, toErr) != nil || to <= from {
+				return nil, fmt.Errorf("%s is not a list of machines and a period of the run, as in 11,12=60s-3m", flag)
+			}
+			cuts[machine] = append(cuts[machine], report.Period{From: from, To: to})
 		}
 	}
-	return periods, nil
+	return cuts, nil
 }

@@ -2,7 +2,7 @@
 
 2027-01-09. Fixed. Seen in an earlier run of the suite, and traced by a developer, a model.
 
-**How it showed.** `TestARunAcrossMachinesIsFilledRunAndReportedInParts` had failed once. Six copies of it on one busy core all failed, with "the warm-up ended 6s ago".
+**How it showed.** `TestARunAcrossMachinesGoesThroughEveryStageFromOneFill` had failed once. Six copies of it on one busy core all failed, with "the warm-up ended 6s ago".
 
 **Cause.** The start of a run had to be chosen before its members were launched. The test allowed them seven seconds, and they took thirteen.
 

@@ -12,7 +12,7 @@
 | `TestRecoveryKeepsAnotherLifesWriteThoughItsOnlyTrailWasDamaged` | it damaged the second largest file of a store, and the manifest is about as large as the trails' table. That is inferred from their sizes, since it failed once | it chooses among the tables alone |
 | `TestARestoredDiskWaitsForWhatAnotherWaitingMemberHolds`, under the race detector | it counted on the repair rate to slow a transfer, but a log may be pushed instead, and arrive before its owner has reported. The answers were right | a second scene has no log to push, and there the wait must be named |
 | `TestADamagedLogWaitsForAnAbsentMemberOnlyIfThatMayHoldWhatItLost` | edits that a cut had held up arrived as it healed, so a peer did have them | it breaks that connection first |
-| `TestAMachineOfARunServesThoughAnotherNeverStarts` | its ports could be those of another cluster on the machine. That is inferred, since it failed once and dropped the error | it keeps below those, and logs the error |
+| `TestARunGoesOnWithoutItsFirstMachineAndTakesInALateOne` | its ports could be those of another cluster on the machine. That is inferred, since it failed once and dropped the error | it keeps below those, and logs the error |
 | `TestAWitnessThatAPowerCutToreIsNotDamage`, always under the race detector | there the simulated disk spoils a buffer that it has written, and the test went on using that | it writes a copy |
 
 The race detector also shuffles Go's scheduler, which is why such tests fail under it: that one failed 1 in 80 without the shuffle, and 1 in 7 with it.

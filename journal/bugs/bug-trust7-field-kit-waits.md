@@ -4,4 +4,4 @@
 
 The kit installs each founder from a copy, so since [P14](bug-p14-disk-with-no-trace.md) each waited for two reports from every other. Among 600 that is longer than the minute which the recipe allows, and one lost machine stopped the whole run.
 
-A run now makes each member's first start with `--accept-stale-data`, since it has just filled that folder. `TestAMachineOfARunServesThoughAnotherNeverStarts` shows it. It costs nothing.
+A run now makes each member's first start with `--accept-stale-data`, since it has just filled that folder. `TestARunGoesOnWithoutItsFirstMachineAndTakesInALateOne` shows it. It costs nothing.

@@ -18,18 +18,18 @@ import (
 
 // Extras are what the members of Hollin's run carry beside their edits, on one machine or on many.
 type Extras struct {
-	Edges int  `default:"0" help:"Give so many of the first members an edge each, with a 64th of the keys."`
-	Index bool `help:"Keep an index at every member. The values must be documents."`
+	Edges   int `default:"0" help:"Give so many of the first members an edge each, with a 64th of the keys."`
+	Indexes int `default:"0" enum:"0,1,2,3" help:"How many indexes every member keeps. The values must be documents."`
 }
 
-// hollinIndex is on a field that the patches change.
-var hollinIndex = client.IndexSpec{Name: "by-odometer", Prefix: records.Prefix, Fields: []string{"/odometer"}}
+// ErrDiffers says that an index or an edge has answered, and not as the member's records do.
+var ErrDiffers = errors.New("it differs from the records")
 
 // Check returns an error if a cluster of that size and those values cannot carry the extras.
 func (x Extras) Check(members int, values records.Values) error {
 	if x.Edges < 0 || x.Edges > members {
 		return fmt.Errorf("%d members can have from 0 to %d edges", members, members)
-	} else if x.Index && values != records.Documents {
+	} else if x.Indexes > 0 && values != records.Documents {
 		return errors.New("only documents are indexed\ntry: --values documents")
 	}
 	return nil
@@ -41,19 +41,22 @@ func EdgePrefix(member int) string {
 	return slicePrefixes(member*slices, slices)[0]
 }
 
-// Declare declares the index, if there is one, at one member. It spreads from there.
-func (x Extras) Declare(ctx context.Context, member *client.Client) (err error) {
-	if x.Index {
-		_, err = member.CreateIndex(ctx, hollinIndex)
+// Declare declares the indexes at one member. They spread from there.
+func (x Extras) Declare(ctx context.Context, member *client.Client) error {
+	for _, field := range records.IndexedFields[:x.Indexes] {
+		spec := client.IndexSpec{Name: records.IndexName(field), Prefix: records.Prefix, Fields: []string{"/" + field}}
+		if _, err := member.CreateIndex(ctx, spec); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// Verify compares a member's index, and its edge if that is not nil, with its records. The load must be over.
+// Verify compares a member's indexes, and its edge if that is not nil, with its records. The load must be over.
 func (x Extras) Verify(ctx context.Context, member *client.Client, edge *cluster.Edge, plan load.Plan) error {
-	if x.Index {
-		if err := verifyIndex(ctx, member, plan.Sample.Prefix()); err != nil {
-			return fmt.Errorf("check the index: %w", err)
+	for _, field := range records.IndexedFields[:x.Indexes] {
+		if err := verifyIndex(ctx, member, field, plan.Sample.Prefix()); err != nil {
+			return fmt.Errorf("check the index on %s: %w", field, err)
 		}
 	}
 	if edge == nil {
@@ -89,23 +92,37 @@ func sameItems[T any](want, got iter.Seq2[T, error], equal func(a, b T) bool) er
 		if err = errors.Join(err, wantErr); err != nil {
 			return err
 		} else if !more || !equal(wanted, item) {
-			return fmt.Errorf("got %+v, want %+v", item, wanted)
+			return fmt.Errorf("%w: got %+v, want %+v", ErrDiffers, item, wanted)
 		}
 	}
-	if item, err, more := next(); more {
-		return errors.Join(err, fmt.Errorf("got %+v after the last", item))
+	item, err, more := next()
+	if more && err == nil {
+		return fmt.Errorf("%w: got %+v after the last", ErrDiffers, item)
 	}
-	return nil
+	return err
 }
 
-// verifyIndex waits until the index is built, and compares its count of one range with a scan's.
-func verifyIndex(ctx context.Context, member *client.Client, prefix string) error {
-	const below = odometers / 16
+// checkedRanges are the values of each indexed field that are counted: those below a bound.
+var checkedRanges = map[string]struct {
+	bound any
+	holds func(json.RawMessage) bool
+}{
+	"odometer": {odometers / 16, func(v json.RawMessage) bool {
+		km, _ := strconv.Atoi(string(v))
+		return km < odometers/16
+	}},
+	"status": {"e", func(v json.RawMessage) bool { return string(v) < `"e` }},
+	"depot":  {"d04", func(v json.RawMessage) bool { return string(v) < `"d04` }},
+}
+
+// verifyIndex waits until an index is built, and compares its count of one range with a scan's.
+func verifyIndex(ctx context.Context, member *client.Client, field, prefix string) error {
+	name, checked := records.IndexName(field), checkedRanges[field]
 	for {
-		indexes, err := member.Indexes(ctx)
-		if err != nil || len(indexes) != 1 {
-			return errors.Join(err, fmt.Errorf("the indexes are %v", indexes))
-		} else if indexes[0].Ready() {
+		index, err := member.GetIndex(ctx, name)
+		if err != nil {
+			return err
+		} else if index.Ready() {
 			break
 		} else if err := load.Sleep(ctx, time.Second); err != nil {
 			return err
@@ -115,13 +132,14 @@ func verifyIndex(ctx context.Context, member *client.Client, prefix string) erro
 	for d, err := range member.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: 1000}) {
 		if err != nil {
 			return err
-		} else if slices.ContainsFunc(valuesOf(d, "odometer"), func(v json.RawMessage) bool { km, _ := strconv.Atoi(string(v)); return km < below }) {
+		} else if slices.ContainsFunc(valuesOf(d, field), checked.holds) {
 			scanned++
 		}
 	}
-	counted, err := member.Count(ctx, client.Search{Prefix: prefix, Index: hollinIndex.Name, Where: client.Where{"/odometer": client.Is{"$lt": below}}})
+	where := client.Where{"/" + field: client.Is{"$lt": checked.bound}}
+	counted, err := member.Count(ctx, client.Search{Prefix: prefix, Index: name, Where: where})
 	if err == nil && counted != scanned {
-		return fmt.Errorf("it counts %d documents, and a scan %d", counted, scanned)
+		return fmt.Errorf("%w: it counts %d documents, and a scan %d", ErrDiffers, counted, scanned)
 	}
 	return err
 }

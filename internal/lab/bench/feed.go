@@ -27,11 +27,17 @@ type Feed struct {
 	feeder.Stream `embed:""`
 	// Audit saves the half minute that a million records take to check. It is off since a figure counts only if every value was right.
 	// Turn it on between two profiles.
-	Audit records.Sample `default:"0" help:"Check one record in 4 to this power at the end."`
-	Index bool           `help:"Keep an index at every member. The values must be documents."`
+	Audit   records.Sample `default:"0" help:"Check one record in 4 to this power at the end."`
+	Index   bool           `help:"Keep an index at every member. The values must be documents."`
+	Indexes int            `default:"0" enum:"0,1,2,3" help:"Keep so many instead."`
 }
 
-func (b Feed) extras() Extras { return Extras{Index: b.Index} }
+func (b Feed) extras() Extras {
+	if b.Index {
+		return Extras{Indexes: max(b.Indexes, 1)}
+	}
+	return Extras{Indexes: b.Indexes}
+}
 
 // Measure runs the benchmark.
 func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {

@@ -21,7 +21,7 @@ import (
 type Hollin struct {
 	Setting `embed:""`
 	Extras  `embed:""`
-	Quiet   time.Duration `default:"5s" help:"How long a replica must hear nothing new before it is audited."`
+	Quiet   time.Duration `default:"5s" help:"How long a replica's clock must stand at the end of the audit."`
 }
 
 // Measure runs the benchmark.
@@ -61,7 +61,7 @@ func (b Hollin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		if err != nil {
 			return nil, err
 		}
-		SetHollinTargets(o.Sheet, b.Rate)
+		setHollinTargets(o.Sheet, b.Rate)
 		return o.Sheet, nil
 	})
 }
@@ -84,8 +84,8 @@ func (b Hollin) startExtras(ctx context.Context, r *rig) ([]*cluster.Edge, error
 // hollinRate is the load at which Hollin's targets hold. Above it, only latency has one.
 const hollinRate = 25_000
 
-// SetHollinTargets marks the figures of a run across machines.
-func SetHollinTargets(s *report.Sheet, rate float64) {
+// setHollinTargets marks the figures of a rehearsal.
+func setHollinTargets(s *report.Sheet, rate float64) {
 	if rate > hollinRate {
 		s.Get("everywhere_p99").Targets(500, 300)
 		return
@@ -111,7 +111,7 @@ func setReturnTargets(s *report.Sheet) {
 func (b Hollin) part(ctx context.Context, r *rig, m *cluster.Member) (*load.Result, error) {
 	site := r.site(m)
 	site.Bytes = nil
-	result, err := load.RunAlone(ctx, r.plan, site, b.Quiet)
+	result, err := load.RunAlone(ctx, r.plan, site, load.Waits{Quiet: b.Quiet, Patience: r.Patience})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", m.Name, err)
 	}

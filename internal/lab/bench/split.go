@@ -2,89 +2,96 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/lab/cluster"
+	"depotledger.example/depot/internal/lab/load"
 	"depotledger.example/depot/internal/lab/report"
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
-// Split cuts the cluster in two for all of the timed load, and then heals it.
+// Split cuts the cluster in two for all of the timed load, and then heals it while the load goes on.
 // The figures of latency are for the half with the busiest depot, since the other may make
 // too few edits to sample. That one counts as away.
 type Split struct {
 	Setting `embed:""`
+	After   time.Duration `default:"90s" help:"How long the load goes on after the heal."`
 }
 
 // Measure runs the benchmark.
 func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
+	if b.After < 2*load.ReadingInterval {
+		return nil, errors.New("the load must go on for at least 2 s after the heal")
+	}
 	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
 		stay, leave := indexes(0, (b.Members+1)/2), indexes((b.Members+1)/2, b.Members)
 		if slices.Contains(leave, r.plan.Busiest()) {
 			stay, leave = leave, stay
 		}
+		split := report.Period{From: r.plan.Warmup, To: r.plan.End()}
+		r.plan = r.plan.Then(load.Recovery, r.plan.Rate, b.After)
 		err := r.drive(ctx, func(ctx context.Context) error {
-			err := r.until(ctx, r.plan.Warmup)
+			err := r.until(ctx, split.From)
 			r.Network.Partition(shaper.BlackHole, stay, leave)
+			if err == nil {
+				err = r.until(ctx, split.To)
+			}
+			r.say("healing")
+			r.Network.Heal()
+			split.To = r.plan.Now()
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
 		for _, i := range leave {
-			r.excuse(i, report.Period{From: r.plan.Warmup, To: r.plan.Now()})
+			r.excuse(i, split)
 		}
-		merge, err := r.merge(ctx)
-		if err != nil {
+		if err := r.settle(ctx); err != nil {
 			return nil, err
 		}
+		identical := r.plan.Now() - r.plan.End()
 		o, err := r.conclude(ctx)
 		if err != nil {
 			return nil, err
 		}
-		o.Figures = append(o.Figures, merge.Figures...)
+		r.addHealing(o, report.Period{From: split.To, To: r.plan.End()})
+		o.Add("identical_after_the_load", float64(identical)/float64(r.Round), "rounds").Promise(healingRounds)
 		return o.Sheet, nil
 	})
 }
 
-// merge opens every link, and measures how the replicas become identical.
-func (r *rig) merge(ctx context.Context) (*report.Sheet, error) {
-	before, err := r.Statuses(ctx, r.members)
-	if err != nil {
-		return nil, err
-	}
-	r.say("healing")
-	r.Network.Heal()
-	began := time.Now()
-	if err := r.settle(ctx); err != nil {
-		return nil, err
-	}
-	took := time.Since(began)
-	after, err := r.Statuses(ctx, r.members)
-	var busiest, replayed, merged int64
-	for i, now := range after {
-		then := before[i]
-		busiest = max(busiest, now.PeerBytesSent-then.PeerBytesSent, now.PeerBytesReceived-then.PeerBytesReceived)
-		if now.Repair.DeltaRecordsReceived > then.Repair.DeltaRecordsReceived {
+// healingRounds is the bound on a repair, beyond the time that its bytes need.
+const healingRounds = 20
+
+// addHealing adds how the members became live again in the period after a heal. A member is live while it lacks
+// less than a second of the load, by its clock.
+func (r *rig) addHealing(o outcome, after report.Period) {
+	const liveWithin = 60 // seconds
+	first, stays := o.Backlog().Live(after)
+	healing := report.Period{From: after.From, To: after.From + min(first.At(1), after.Length())}
+	var busiest, merged float64
+	for _, result := range o.Results {
+		rates := report.RatesOf(result, healing)
+		busiest = max(busiest, max(rates.Sent, rates.Received)*healing.Length().Seconds())
+		if report.RatesOf(result, after).DeltaRecords > 0 {
 			merged++
-		} else {
-			replayed++
 		}
 	}
-	var transfer time.Duration
+	var transfer float64
 	if r.Mbit > 0 {
-		transfer = time.Duration(float64(busiest) * 8 / r.Mbit * float64(time.Microsecond))
+		transfer = busiest * 8 / 1e6 / r.Mbit
 	}
-	s := &report.Sheet{}
-	s.Add("healed_by_state_delta", float64(merged), "members")
-	s.Add("healed_by_replay_alone", float64(replayed), "members")
-	s.Add("identical_after", took.Seconds(), "s")
-	s.Add("transfer_time", transfer.Seconds(), "s on the busiest link")
-	s.Add("rounds_beyond_transfer", float64(took-transfer)/float64(r.Round), "rounds").Promise(20)
-	return s, err
+	o.Add("healed_by_state_delta", merged, "members")
+	o.Add("healed_by_replay_alone", float64(len(o.Results))-merged, "members")
+	o.Add("live_after", first.Millis(1)/1000, "s")
+	o.Add("transfer_time", transfer, "s on the busiest link")
+	o.Add("rounds_beyond_transfer", (first.Millis(1)/1000-transfer)/r.Round.Seconds(), "rounds").Promise(healingRounds)
+	o.Add("stays_live_after", stays.Millis(1)/1000, "s").Promise(liveWithin)
 }
 
 // Kill kills some members at one moment, halfway through the timed load, and

@@ -34,7 +34,7 @@ func (k Kit) issueEdges(ctx context.Context) error {
 	return nil
 }
 
-// startEdge starts the member's edge, if it has one. The edge fills itself from then on.
+// startEdge starts the member's edge, if it has one, and waits until it has filled itself.
 func (s *site) startEdge(ctx context.Context) error {
 	if s.edge == nil {
 		return nil
@@ -44,7 +44,10 @@ func (s *site) startEdge(ctx context.Context) error {
 		return err
 	}
 	s.edge.Token = strings.TrimSpace(string(token))
-	return s.edge.Start(ctx)
+	if err := s.edge.Start(ctx); err != nil {
+		return err
+	}
+	return s.edge.WaitReady(ctx)
 }
 
 // processes returns the member, and its edge if it has one.

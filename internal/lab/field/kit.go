@@ -1,9 +1,9 @@
 // Package field runs several members on each of many machines, each with its own
 // load on a core of its own.
 //
-// It reaches no other machine, apart from asking the first one the time. Whoever has the
-// machines copies a Kit to each, runs one command there for each step, and gathers the
-// results for package report. docs/testing.md has the recipe.
+// It logs in to no machine. Whoever has the machines copies a Kit to each, runs one command on each, cuts their links
+// as the Schedule says, and gathers the results for package report. The machines tell each other what they must through
+// records of the cluster itself. docs/testing.md has the recipe.
 package field
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"depotledger.example/depot/internal/lab/bench"
 	"depotledger.example/depot/internal/lab/records"
+	"depotledger.example/depot/internal/lab/seed"
 )
 
 // What a kit's folder holds.
@@ -47,6 +48,11 @@ type Kit struct {
 	Port    int      // the first of those that the run uses
 	Catalog records.Catalog
 	bench.Extras
+	Schedule
+	Aged float64 // see seed.Past
+	// OtherVersion says that the members are of another release than the lab, so they have a seeder of their own,
+	// and may be at a lower level.
+	OtherVersion bool
 
 	dir string
 }
@@ -61,15 +67,16 @@ type Programs struct {
 
 // Found makes the kit in a new folder.
 func (k Kit) Found(ctx context.Context, dir string, programs Programs) error {
-	if k.Each < 1 || k.Members() < 2 || k.Port < 1 || k.port(k.Members(), peerPort) > 1<<16 {
+	if k.Each < 1 || k.Members() < 2 || k.Port < 1 || k.echoPort(len(k.Hosts)) > 1<<16 {
 		return errors.New("a run needs at least 2 members, and four ports for each")
-	} else if err := k.Check(k.Members(), k.Catalog.Values); err != nil {
+	} else if err := errors.Join(k.Check(k.Members(), k.Catalog.Values), k.checkSchedule(),
+		seed.Past{Aged: k.Aged}.Check(k.Catalog)); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
 	}
-	k.dir = dir
+	k.dir, k.OtherVersion = dir, programs.Seeder != programs.Lab
 	var list strings.Builder
 	for place := range k.Members() {
 		fmt.Fprintln(&list, nameOf(place), net.JoinHostPort(k.Hosts[place%len(k.Hosts)], strconv.Itoa(k.port(place, peerPort))))
@@ -79,8 +86,10 @@ func (k Kit) Found(ctx context.Context, dir string, programs Programs) error {
 		os.WriteFile(k.path(settingsFile), settings, 0o644),
 		os.WriteFile(k.path("members.txt"), []byte(list.String()), 0o644),
 		copyProgram(programs.Depot, k.path(depotProgram)),
-		copyProgram(programs.Lab, k.path(labProgram)),
-		copyProgram(programs.Seeder, k.path(seedProgram)))
+		copyProgram(programs.Lab, k.path(labProgram)))
+	if err == nil && k.OtherVersion {
+		err = copyProgram(programs.Seeder, k.path(seedProgram))
+	}
 	if err != nil {
 		return err
 	}
@@ -115,12 +124,18 @@ func Open(dir string) (k Kit, err error) {
 // Members returns the size of the cluster.
 func (k Kit) Members() int { return len(k.Hosts) * k.Each }
 
-// port returns one of a member's ports. Port itself is for the time.
-func (k Kit) port(place, which int) int { return k.Port + 1 + place*portsEach + which }
+// port returns one of a member's ports.
+func (k Kit) port(place, which int) int { return k.Port + place*portsEach + which }
 
 func (k Kit) path(names ...string) string {
 	path, _ := filepath.Abs(filepath.Join(append([]string{k.dir}, names...)...)) // fails only with no working folder
 	return path
+}
+
+// token returns the admin's.
+func (k Kit) token() (string, error) {
+	token, err := os.ReadFile(k.path(clusterFolder, "admin", "token"))
+	return strings.TrimSpace(string(token)), err
 }
 
 func nameOf(place int) string { return fmt.Sprintf("d%03d", place) }

@@ -2,27 +2,54 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/records"
 )
 
-// RunAlone is one machine's whole part in a run. It makes the depot's edits,
-// waits until the replica has heard nothing new for the quiet time, and audits
-// it. If that fails or ctx ends first, the result has no Final, and err says why.
-func RunAlone(ctx context.Context, plan Plan, site Site, quiet time.Duration) (*Result, error) {
+// The depots tell each other how far they are by Marks.
+const (
+	endedMarks   Marks = "lab/ended/"   // the depot has made its last edit
+	auditedMarks Marks = "lab/audited/" // and has audited its replica
+	behindMarks  Marks = "lab/behind/"  // it is still working off a backlog, which is news to those that wait for it
+)
+
+const (
+	lookEvery = ReadingInterval / 2
+	// A depot takes the others for lost, and begins its audit, if a quorum have ended and it has heard nothing new for
+	// lostAfter times the quiet time. If that was too soon, it audits again.
+	quorum    = 0.9
+	lostAfter = 4
+)
+
+// Waits bound the end of a run. Both count from when the replica last heard something new, so a backlog uses up
+// neither.
+type Waits struct {
+	Quiet    time.Duration // how long the clock must stand before the depot leaves
+	Patience time.Duration // how long until the depot stops waiting for the others, or for its replica
+}
+
+// RunAlone is one depot's whole part in a run across machines. It makes the depot's edits, and audits its replica.
+// If that fails or ctx ends first, the result has no Final, and err says why.
+func RunAlone(ctx context.Context, plan Plan, site Site, waits Waits) (*Result, error) {
 	d, err := Open(ctx, plan, site)
 	if err != nil {
 		return nil, err
 	}
-	var final Final
+	c := &conclusion{Depot: d, Waits: waits}
 	if err = d.Work(ctx); err == nil {
-		final, err = d.conclude(ctx, quiet)
+		err = c.conclude(ctx)
 	}
 	result := d.Close()
-	result.Final = final
+	if err == nil {
+		result.Final, result.Clocks = c.final, c.clocks
+	}
 	// The audit here has checked these, and they are most of the ledger.
 	result.Ledger.Replaced = slices.DeleteFunc(result.Ledger.Replaced, func(id records.ID) bool {
 		return id.Writer() == records.Founder
@@ -30,41 +57,149 @@ func RunAlone(ctx context.Context, plan Plan, site Site, quiet time.Duration) (*
 	return result, err
 }
 
-// conclude audits the replica, again and again until it stays still for a whole audit.
-func (d *Depot) conclude(ctx context.Context, quiet time.Duration) (Final, error) {
+// A conclusion is the audit of a replica that cannot ask the others whether they are equal to it.
+//
+// Members go on making edits of their own, such as baselines, for a minute after a load. Those move the clock and
+// change no record of the workload. So the audit does not wait for them. It runs under a watch of all the workload's
+// keys, and holds for every clock that the replica has until that watch reports a change. A depot stays until all are
+// audited, so all the replicas have some clock in common, which the report demands.
+type conclusion struct {
+	*Depot
+	Waits
+	final  Final
+	clocks []string // that the audit holds for
+
+	clock string    // at the last look
+	since time.Time // when the replica last had another clock, or was not serving
+	news  time.Time // when it last had another clock
+
+	// At its last behind mark, or its first look: the time, and the replica's edits.
+	markedAt    time.Time
+	markedEdits int64
+}
+
+var errChanged = errors.New("a record changed during the audit")
+
+func (c *conclusion) conclude(ctx context.Context) error {
+	c.news = time.Now()
 	for {
-		clock, err := d.awaitQuiet(ctx, quiet)
-		if err != nil {
-			return Final{}, fmt.Errorf("wait for the replica to go quiet: %w", err)
+		err := c.attempt(ctx)
+		if err == nil || ctx.Err() != nil || time.Since(c.news) > c.Patience {
+			return err
 		}
-		if err = d.auditOwn(ctx); err == nil {
-			var final Final
-			var steady bool
-			if final, steady, err = finalOfPrefix(ctx, d.crews.Client, d.plan.Values, sliceOf(d.site.Member, d.site.SliceDigits)); steady && final.Clock == clock {
-				return final, nil
+		_ = Sleep(ctx, lookEvery) // the next attempt sees that ctx has ended
+	}
+}
+
+func (c *conclusion) attempt(ctx context.Context) error {
+	if err := endedMarks.Put(ctx, c.crews.Client, c.site.Member); err != nil {
+		return err
+	}
+	if err := c.await(ctx, c.allEnded); err != nil {
+		return err
+	}
+	ctx, spoil := context.WithCancelCause(ctx)
+	defer spoil(nil)
+	c.guard(ctx, spoil)
+	c.clocks = nil
+	err := c.audit(ctx)
+	if err == nil {
+		c.news = time.Now()
+		err = auditedMarks.Put(ctx, c.crews.Client, c.site.Member)
+	}
+	if err == nil {
+		err = c.await(ctx, c.allAudited)
+	}
+	c.final.Clock = c.clock
+	return errors.Join(context.Cause(ctx), err)
+}
+
+// guard calls spoil at the first change to a record of the workload. It returns once it is watching, or has failed.
+func (c *conclusion) guard(ctx context.Context, spoil context.CancelCauseFunc) {
+	watching := make(chan struct{})
+	c.owned.Go(func() {
+		defer spoil(errChanged)
+		for event, err := range c.probe.watch(ctx, records.Prefix, "") {
+			if err != nil || event.Kind != client.Ready {
+				spoil(errors.Join(errChanged, err))
+				return
 			}
+			close(watching) // Ready comes once
 		}
-		if err != nil && ctx.Err() != nil {
-			return Final{}, err
+	})
+	select {
+	case <-watching:
+	case <-ctx.Done():
+	}
+}
+
+func (c *conclusion) audit(ctx context.Context) error {
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error { return c.auditOwn(ctx) })
+	parts.Go(func() (err error) {
+		c.final, _, err = finalOfPrefix(ctx, c.crews.Client, c.plan.Values, sliceOf(c.site.Member, c.plan.Members))
+		return err
+	})
+	return parts.Wait()
+}
+
+// await looks at the replica until it serves and is ready, or has heard nothing new for as long as patience allows.
+func (c *conclusion) await(ctx context.Context, ready func(context.Context) bool) error {
+	for {
+		if err := Sleep(ctx, lookEvery); err != nil {
+			return err
+		}
+		if err := c.look(ctx); err == nil && ready(ctx) || time.Since(c.news) > c.Patience {
+			return err
 		}
 	}
 }
 
-// awaitQuiet returns the clock's digest once the load has ended everywhere, and
-// the member has been serving with that clock for the quiet time.
-func (d *Depot) awaitQuiet(ctx context.Context, quiet time.Duration) (string, error) {
-	clock, since := "", d.plan.End()
-	for d.plan.Now()-since < quiet || clock == "" {
-		if err := Sleep(ctx, ReadingInterval/2); err != nil {
-			return "", err
-		}
-		status, err := d.probe.Status(ctx)
-		if err != nil || conditionOf(status) != Serving {
-			status.ClockDigest = ""
-		}
-		if status.ClockDigest != clock {
-			clock, since = status.ClockDigest, max(d.plan.Now(), d.plan.End())
-		}
+func (c *conclusion) allEnded(ctx context.Context) bool {
+	ended, _ := endedMarks.Count(ctx, c.probe.Client) // after an error it looks again
+	return ended == c.plan.Members || float64(ended) >= quorum*float64(c.plan.Members)-1 &&
+		time.Since(c.since) > lostAfter*c.Quiet
+}
+
+// allAudited waits for every depot that has ended, however slow, and then for the clock to stand.
+func (c *conclusion) allAudited(ctx context.Context) bool {
+	if time.Since(c.since) < c.Quiet {
+		return false
 	}
-	return clock, nil
+	audited, auditedErr := auditedMarks.Count(ctx, c.probe.Client)
+	ended, endedErr := endedMarks.Count(ctx, c.probe.Client)
+	return auditedErr == nil && endedErr == nil && audited >= ended
+}
+
+// look notes the replica's clock.
+func (c *conclusion) look(ctx context.Context) error {
+	status, err := c.probe.Status(ctx)
+	if err == nil && conditionOf(status) != Serving {
+		err = fmt.Errorf("it is %s, with %d neighbours", status.State, status.Neighbours)
+	}
+	if err != nil {
+		c.since = time.Now()
+		return err
+	}
+	if status.ClockDigest != c.clock {
+		c.clock, c.since, c.news = status.ClockDigest, time.Now(), time.Now()
+	}
+	if !slices.Contains(c.clocks, c.clock) {
+		c.clocks = append(c.clocks, c.clock)
+	}
+	return c.markBacklog(ctx, status.EditsTotal)
+}
+
+// markBacklog tells the others, a few times within their patience, that the replica is still taking in a backlog.
+// Only more edits than all the depots' marks count as one, or two depots could keep each other waiting for ever.
+func (c *conclusion) markBacklog(ctx context.Context, edits int64) error {
+	const marksEach = 4
+	if !c.markedAt.IsZero() && time.Since(c.markedAt) < c.Patience/marksEach {
+		return nil
+	}
+	isBehind := !c.markedAt.IsZero() && edits-c.markedEdits > marksEach*int64(c.plan.Members)
+	if c.markedAt, c.markedEdits = time.Now(), edits; isBehind {
+		return behindMarks.Put(ctx, c.crews.Client, int(edits)*c.plan.Members+c.site.Member)
+	}
+	return nil
 }

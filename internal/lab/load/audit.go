@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,7 +15,8 @@ import (
 )
 
 const (
-	auditCalls = 8 // at once
+	auditCalls = 8   // at once
+	auditKeys  = 100 // in one read
 	auditPage  = 2000
 	digestKeys = 100_000 // in one call
 )
@@ -27,10 +27,16 @@ func FinalOf(ctx context.Context, c *client.Client, values records.Values) (fina
 	return finalOfPrefix(ctx, c, values, "")
 }
 
-// sliceOf returns the prefix that a member digests. Members take the prefixes of so many digits in turn.
-func sliceOf(member, digits int) (prefix string) {
-	for range digits {
-		prefix = cmp.Or(prefix, records.Prefix) + fmt.Sprint(member%4)
+// sliceOf returns the prefix that a member digests. In a large cluster the members take the quarters or the sixteenths
+// of the keys in turn, so that each slice is still compared among sliceMembers or more.
+func sliceOf(member, members int) string {
+	const sliceMembers, digitsMax = 32, 2
+	prefix := records.Prefix
+	for range digitsMax {
+		if members /= 4; members < sliceMembers {
+			break
+		}
+		prefix += fmt.Sprint(member % 4)
 		member /= 4
 	}
 	return prefix
@@ -122,13 +128,15 @@ func (d *Depot) auditOwn(ctx context.Context) error {
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(auditCalls)
-	for _, key := range slices.Compact(slices.Sorted(slices.Values(d.keys))) {
+	for keys := range slices.Chunk(slices.Compact(slices.Sorted(slices.Values(d.keys))), auditKeys) {
 		reads.Go(func() error {
-			found, err := d.crews.get(ctx, key)
+			found, err := d.crews.getMany(ctx, keys)
 			if err != nil {
-				return fmt.Errorf("audit %s: %w", key, err)
+				return fmt.Errorf("audit from %s: %w", keys[0], err)
 			}
-			d.auditKey(key, found)
+			for i, key := range keys {
+				d.auditKey(key, found[i])
+			}
 			return nil
 		})
 	}

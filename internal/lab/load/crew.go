@@ -1,9 +1,11 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -40,7 +42,8 @@ func (d *Depot) Work(ctx context.Context) error {
 	var crews sync.WaitGroup
 	defer crews.Wait()
 	defer close(jobs)
-	needed := (d.plan.Rate + d.plan.StormRate) * schedule.share * crewTime.Seconds()
+	peak := slices.MaxFunc(d.plan.Stages(), func(a, b Stage) int { return cmp.Compare(a.Rate, b.Rate) })
+	needed := (peak.Rate + d.plan.StormRate) * schedule.share * crewTime.Seconds()
 	for range min(max(int(needed), minCrews), maxCrews) {
 		crews.Go(func() {
 			for j := range jobs {
@@ -52,6 +55,9 @@ func (d *Depot) Work(ctx context.Context) error {
 		if err := Sleep(ctx, j.due-d.plan.Now()); err != nil {
 			return err
 		}
+		if !d.counts(j) {
+			j.id = d.nextID(j.key) // here, so that serials follow from the schedule
+		}
 		jobs <- j
 	}
 	return nil
@@ -59,11 +65,11 @@ func (d *Depot) Work(ctx context.Context) error {
 
 // edit reads a record, and replaces all that it read.
 func (d *Depot) edit(ctx context.Context, j job) {
-	if j.storm && d.crews.documents() {
+	if d.counts(j) {
 		d.count(ctx)
 		return
 	}
-	e := Edit{ID: d.nextID(j.key), Key: j.key, Due: j.due}
+	e := Edit{ID: j.id, Key: j.key, Due: j.due}
 	key, began := j.key.String(), d.plan.Now()
 	found, err := record{}, errNoTurn
 	if began-j.due < retryFor {
@@ -85,6 +91,9 @@ func (d *Depot) edit(ctx context.Context, j job) {
 
 // CounterKey is the document that a storm increments, in a run of documents.
 const CounterKey = "storm"
+
+// counts reports whether a job increments that document, and so is no write in the ledger.
+func (d *Depot) counts(j job) bool { return j.storm && d.crews.documents() }
 
 func (d *Depot) count(ctx context.Context) {
 	_, err := d.crews.Patch(ctx, CounterKey, map[string]any{"count": client.Inc(1)}, "")
@@ -128,16 +137,19 @@ func (d *Depot) record(e Edit, readAt time.Duration, err error) {
 	defer d.mu.Unlock()
 	r := &d.result
 	r.Ledger.enter(e, err)
-	if e.Failed = err != nil; d.plan.Sample.Holds(e.Key) || d.plan.Pattern == Storm && e.Key == d.plan.StormKey() {
+	if e.Failed = err != nil; d.plan.Follows(e.Key, e.Due) || d.plan.Pattern == Storm && e.Key == d.plan.StormKey() {
 		r.Edits = append(r.Edits, e)
 	}
 	if err == nil {
 		for _, id := range e.Read {
 			d.gone[id%goneSlots] = goneValue{id, now}
 		}
+		second := int(now / time.Second)
+		r.Saved = append(r.Saved, make([]int64, max(0, second+1-len(r.Saved)))...)
+		r.Saved[second]++
 	}
 	switch {
-	case e.Due < d.plan.Warmup:
+	case e.Due < d.plan.Warmup || e.Due >= d.plan.Warmup+d.plan.Duration:
 	case err == nil:
 		r.Made++
 		// An edit's calls are given up long before the histograms' range ends.

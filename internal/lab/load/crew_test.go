@@ -36,8 +36,8 @@ func TestACrewCatchesAReplicaThatLies(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		d.edit(t.Context(), job{key: key})
-		d.edit(t.Context(), job{key: key})
+		d.edit(t.Context(), job{id: d.nextID(key), key: key})
+		d.edit(t.Context(), job{id: d.nextID(key), key: key})
 		if wrong := d.Close().Wrong; len(wrong) == 0 || !strings.Contains(wrong[0], want) {
 			t.Errorf("the crew found %q, want %q", wrong, want)
 		}

@@ -23,8 +23,6 @@ type Site struct {
 	PID        func() int                    // of its process now, or 0
 	Bytes      func() (sent, received int64) // on its links; nil takes the member's own count
 	Core       *int                          // that it is pinned to, if known
-	// SliceDigits narrows the final digest to a quarter of the keys for each digit.
-	SliceDigits int
 }
 
 // Depot is the crews and the observer at one member. It outlives any number of
@@ -57,7 +55,7 @@ func Open(ctx context.Context, plan Plan, site Site) (*Depot, error) {
 		return nil, err
 	}
 	d := &Depot{plan: plan, site: site, crews: space{crews, plan.Catalog}, probe: space{probe, plan.Catalog}, read: NewHistogram(), save: NewHistogram()}
-	d.result = Result{Plan: plan, Member: site.Member, Machine: process.Machine()}
+	d.result = Result{Plan: plan, Member: site.Member, Machine: process.Machine(), Conditions: map[Trouble]int{}}
 	d.reserve()
 	ctx, d.cancel = context.WithCancel(ctx)
 	d.owned.Go(func() { d.watch(ctx) })
@@ -70,7 +68,10 @@ func Open(ctx context.Context, plan Plan, site Site) (*Depot, error) {
 func (d *Depot) reserve() {
 	const margin, readPerEdit = 1.02, 1.1
 	p := d.plan
-	edits := margin * (p.Rate + p.StormRate) * p.shares()[d.site.Member] * p.End().Seconds()
+	var edits float64
+	for _, stage := range p.Stages() {
+		edits += margin * (stage.Rate + p.StormRate) * p.Shares()[d.site.Member] * (stage.To - stage.From).Seconds()
+	}
 	d.keys = make([]records.Key, 0, int(edits))
 	d.result.Ledger = Ledger{Fates: make([]Fate, 0, int(edits)), Replaced: make([]records.ID, 0, int(edits*readPerEdit))}
 }

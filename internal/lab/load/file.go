@@ -16,7 +16,7 @@ import (
 const (
 	// FileSuffix ends the name of a stored result.
 	FileSuffix  = ".result"
-	fileVersion = 2
+	fileVersion = 3
 )
 
 // FileName returns what a member's stored result is called.
@@ -30,7 +30,13 @@ type file struct {
 
 	Replaced column // sorted, each less the one before
 
-	Costs []column // of the readings, one for each counter
+	Fates, Saved column
+
+	// The readings, to the millisecond. Each of the first three is less the one before.
+	Times, Edits, StoreMiB, Conditions column
+	Costs                              []column // one for each counter
+
+	PauseGaps, PauseLengths column // in milliseconds
 
 	// The sightings, to the millisecond.
 	Gaps    column
@@ -78,12 +84,12 @@ func pack(r Result) file {
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(r.Ledger.Replaced))) {
 		f.Replaced, before = append(f.Replaced, int64(id-before)), id
 	}
-	f.Result.Readings, f.Costs = slices.Clone(r.Readings), make([]column, len(new(Cost).Counters()))
-	for i := range f.Result.Readings {
-		for j, counter := range f.Result.Readings[i].Counters() {
-			f.Costs[j], *counter = append(f.Costs[j], *counter), 0
-		}
+	for _, fate := range r.Ledger.Fates {
+		f.Fates = append(f.Fates, int64(fate))
 	}
+	f.Saved, f.Result.Ledger.Fates, f.Result.Saved = r.Saved, nil, nil
+	f.packReadings()
+	f.packPauses()
 	at, serials := int64(0), map[int]int{}
 	for _, s := range r.Sightings {
 		f.Gaps, at = append(f.Gaps, s.At.Milliseconds()-at), s.At.Milliseconds()
@@ -106,11 +112,12 @@ func (f file) unpack() *Result {
 		id += records.ID(gap)
 		r.Ledger.Replaced = append(r.Ledger.Replaced, id)
 	}
-	for i := range r.Readings {
-		for j, counter := range r.Readings[i].Counters() {
-			*counter = f.Costs[j][i]
-		}
+	for _, fate := range f.Fates {
+		r.Ledger.Fates = append(r.Ledger.Fates, Fate(fate))
 	}
+	r.Saved = f.Saved
+	f.unpackReadings()
+	f.unpackPauses()
 	at, serials := time.Duration(0), map[int64]int64{}
 	for i, count := range f.Counts {
 		at += time.Duration(f.Gaps[i]) * time.Millisecond
@@ -126,4 +133,51 @@ func (f file) unpack() *Result {
 		r.Sightings = append(r.Sightings, s)
 	}
 	return r
+}
+
+func (f *file) packReadings() {
+	var before Reading
+	f.Costs = make([]column, len(before.Counters()))
+	for _, r := range f.Result.Readings {
+		f.Times = append(f.Times, r.At.Milliseconds()-before.At.Milliseconds())
+		f.Edits, f.StoreMiB = append(f.Edits, r.Edits-before.Edits), append(f.StoreMiB, r.StoreMiB-before.StoreMiB)
+		f.Conditions, before = append(f.Conditions, int64(r.Condition)), r
+		for i, counter := range r.Counters() {
+			f.Costs[i] = append(f.Costs[i], *counter)
+		}
+	}
+	f.Result.Readings = nil
+}
+
+func (f *file) unpackReadings() {
+	var r Reading
+	for n, gap := range f.Times {
+		r.At += time.Duration(gap) * time.Millisecond
+		r.Edits, r.StoreMiB, r.Condition = r.Edits+f.Edits[n], r.StoreMiB+f.StoreMiB[n], Condition(f.Conditions[n])
+		for i, counter := range r.Counters() {
+			*counter = f.Costs[i][n]
+		}
+		f.Result.Readings = append(f.Result.Readings, r)
+	}
+}
+
+func (f *file) packPauses() {
+	if f.Result.Placement == nil {
+		return
+	}
+	placement, at := *f.Result.Placement, int64(0)
+	for _, pause := range placement.Pauses {
+		f.PauseGaps, at = append(f.PauseGaps, pause.Due.Milliseconds()-at), pause.Due.Milliseconds()
+		f.PauseLengths = append(f.PauseLengths, pause.Took.Milliseconds())
+	}
+	placement.Pauses, f.Result.Placement = nil, &placement
+}
+
+func (f *file) unpackPauses() {
+	var at time.Duration
+	for i, gap := range f.PauseGaps {
+		at += time.Duration(gap) * time.Millisecond
+		pause := Timing{at, time.Duration(f.PauseLengths[i]) * time.Millisecond}
+		f.Result.Placement.Pauses = append(f.Result.Placement.Pauses, pause)
+	}
 }

@@ -38,9 +38,13 @@ func typicalResult() *Result {
 	for i := range seconds + 100 {
 		r.Readings = append(r.Readings, Reading{At: time.Duration(i) * time.Second, Edits: random.Int64N(1 << 26), Cost: Cost{
 			random.Int64N(1000), random.Int64N(50_000), random.Int64N(3e6), random.Int64N(3e6), random.Int64N(30_000), random.Int64N(100),
-			random.Int64N(200), random.Int64N(1000), random.Int64N(50),
+			random.Int64N(2), random.Int64N(200), random.Int64N(4000), random.Int64N(1000), random.Int64N(50),
+			random.Int64N(1000), random.Int64N(50),
 		}})
+		r.Saved = append(r.Saved, random.Int64N(2*own))
 	}
+	r.Placement = &Placement{Pauses: []Timing{{-time.Second, 9 * time.Millisecond},
+		{time.Minute, 80 * time.Millisecond}}}
 	return r
 }
 

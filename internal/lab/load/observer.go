@@ -14,6 +14,8 @@ const (
 	// ReadingInterval is the time between two Readings.
 	ReadingInterval = time.Second
 	rewatchAfter    = 100 * time.Millisecond
+	// sightingGrace is how long after a key was last followed its changes are still recorded.
+	sightingGrace = 30 * time.Second
 )
 
 // watch records the changes to the sample, until ctx ends.
@@ -41,6 +43,8 @@ func (d *Depot) sight(event client.Event) {
 		if found.wrong != nil {
 			d.wrong(found.wrong)
 			return
+		} else if !d.plan.Follows(found.key, s.At-sightingGrace) {
+			return
 		}
 		if s.Values = found.writes; len(s.Values) == 0 {
 			s.Key = found.key
@@ -63,10 +67,17 @@ func (d *Depot) monitor(ctx context.Context) {
 		case errors.Is(err, syscall.ECONNREFUSED):
 			d.result.Readings = append(d.result.Readings, Reading{At: at, Condition: Down})
 		case err == nil: // a member that is only slow to answer is not excused
-			totals := d.totals(status)
-			d.result.Name = status.Name
+			// The count of edits is dated by the answer, since a slow member would otherwise seem to be ahead.
+			answered, totals := d.plan.Now(), d.totals(status)
+			d.result.Name, d.result.Level = status.Name, status.Format.InUse
+			for _, c := range status.Conditions {
+				d.result.Conditions[Trouble{d.plan.StageAt(at).Kind, c.Code}]++
+			}
+			if len(d.result.Readings) == 0 {
+				last = totals // what it cost before the run is no part of it
+			}
 			d.result.Readings = append(d.result.Readings, Reading{
-				At: at, Condition: conditionOf(status), Edits: status.EditsTotal,
+				At: answered, Condition: conditionOf(status), Edits: status.EditsTotal,
 				StoreMiB: status.StoreBytes >> 20, Cost: totals.since(last),
 			})
 			last = totals
@@ -76,16 +87,21 @@ func (d *Depot) monitor(ctx context.Context) {
 
 // totals returns what the member has cost since it last started.
 func (d *Depot) totals(status client.Status) Cost {
+	const byteMask = 1<<8 - 1                 // of totals that are rounded down, to keep the results small
 	usage, _ := process.UsageOf(d.site.PID()) // with no process to look at, it has cost nothing
 	d.result.PeakResident = max(d.result.PeakResident, usage.PeakResident)
 	c := Cost{
 		CPUMillis: usage.CPU.Milliseconds(), DiskKiB: usage.DiskWritten >> 10,
 		Sent: status.PeerBytesSent, Received: status.PeerBytesReceived,
 		Delivered: status.EditsDelivered, Duplicate: status.EditsDuplicate,
+		DeltaRecords: status.Repair.DeltaRecordsReceived,
 	}
 	if d.site.Core != nil {
-		idle, stolen := process.CoreTimes(*d.site.Core)
-		c.KernelMillis, c.CoreIdleMillis, c.CoreStolenMillis = usage.Kernel.Milliseconds(), idle.Milliseconds(), stolen.Milliseconds()
+		core, turns := process.CoreTimesOf(*d.site.Core), process.TurnsOf(d.site.PID())
+		c.KernelMillis, c.Wakeups = usage.Kernel.Milliseconds(), turns
+		c.CoreBusyMillis, c.CoreDiskMillis = core.Busy.Milliseconds(), core.Disk.Milliseconds()
+		c.CoreIdleMillis, c.CoreStolenMillis = core.Idle.Milliseconds(), core.Stolen.Milliseconds()
+		c.Sent, c.Received = c.Sent&^byteMask, c.Received&^byteMask
 	}
 	if d.site.Bytes != nil {
 		c.Sent, c.Received = d.site.Bytes()
@@ -95,12 +111,15 @@ func (d *Depot) totals(status client.Status) Cost {
 
 // since subtracts earlier totals. One that fell began again at a restart.
 func (c Cost) since(earlier Cost) Cost {
+	// The kernel may move time between these two, so that either falls. Neither ever begins again.
+	disk, idle := c.CoreDiskMillis-earlier.CoreDiskMillis, c.CoreIdleMillis-earlier.CoreIdleMillis
 	before := earlier.Counters()
 	for i, counter := range c.Counters() {
 		if *counter >= *before[i] {
 			*counter -= *before[i]
 		}
 	}
+	c.CoreDiskMillis, c.CoreIdleMillis = disk, idle
 	return c
 }
 
@@ -110,8 +129,6 @@ func conditionOf(status client.Status) Condition {
 		return Syncing
 	case status.Neighbours == 0:
 		return CutOff
-	case status.CatchUp != nil:
-		return CatchingUp
 	}
 	return Serving
 }

@@ -29,7 +29,8 @@ type Plan struct {
 
 	Start    time.Time
 	Warmup   time.Duration // edits due before this are checked, but not timed
-	Duration time.Duration // after the warm-up
+	Duration time.Duration // of the main job, after the warm-up
+	Later    []Stage       // which follow it without a gap
 
 	Pattern   Pattern
 	PatternAt time.Duration // the standard mix holds until then
@@ -71,6 +72,8 @@ func (p Plan) Check() error {
 		return errors.New("a run needs at least 2 members")
 	case p.Rate <= 0 || p.Duration <= 0 || p.Warmup < 0:
 		return errors.New("a run needs a rate and a duration above zero")
+	case slices.ContainsFunc(p.Later, func(s Stage) bool { return s.Rate < 0 || s.To <= s.From }):
+		return errors.New("each stage needs a duration above zero, and a rate")
 	case p.Skew < 1:
 		return errors.New("the skew must be at least 1")
 	case p.StandIns() < 1:
@@ -82,7 +85,12 @@ func (p Plan) Check() error {
 }
 
 // End returns when the last edit falls due.
-func (p Plan) End() time.Duration { return p.Warmup + p.Duration }
+func (p Plan) End() time.Duration {
+	if len(p.Later) > 0 {
+		return p.Later[len(p.Later)-1].To
+	}
+	return p.Warmup + p.Duration
+}
 
 // Now returns the time since the start.
 func (p Plan) Now() time.Duration { return time.Since(p.Start) }
@@ -109,13 +117,13 @@ func SampleFor(rate, limit float64) records.Sample {
 
 // Busiest returns the member that makes the most edits.
 func (p Plan) Busiest() int {
-	shares := p.shares()
+	shares := p.Shares()
 	return slices.Index(shares, slices.Max(shares))
 }
 
-// shares returns each member's part of the edits: the quantiles of a log-normal
+// Shares returns each member's part of the edits: the quantiles of a log-normal
 // distribution, dealt out by the seed.
-func (p Plan) shares() []float64 {
+func (p Plan) Shares() []float64 {
 	shares := make([]float64, p.Members)
 	if c := p.Cast; c != (Cast{}) {
 		for i := c.Idle; i < p.Members; i++ {

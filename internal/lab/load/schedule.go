@@ -20,6 +20,7 @@ const (
 
 // job is an edit that a crew is due to make.
 type job struct {
+	id     records.ID // set as it is handed to a crew
 	due    time.Duration
 	key    records.Key
 	delete bool
@@ -35,7 +36,7 @@ type schedule struct {
 }
 
 func newSchedule(plan Plan, member int) *schedule {
-	shares := plan.shares()
+	shares := plan.Shares()
 	var before float64
 	for _, share := range shares[:member] {
 		before += share
@@ -49,28 +50,38 @@ func newSchedule(plan Plan, member int) *schedule {
 // jobs yields a Poisson stream of jobs, until the end of the plan.
 func (s *schedule) jobs() iter.Seq[job] {
 	return func(yield func(job) bool) {
-		rate := s.Rate + s.StormRate
-		for due := time.Duration(0); s.share > 0; {
-			due += time.Duration(s.random.ExpFloat64() / (rate * s.share) * float64(time.Second))
-			if due >= s.End() {
-				return
-			}
-			pattern := s.Pattern
-			if due < s.PatternAt {
-				pattern = Standard
-			}
-			j := job{due: due, key: s.StormKey(), storm: true}
-			if s.random.Float64()*rate < s.Rate {
-				j.key, j.delete = s.ordinary(pattern)
-				j.storm = false
-			} else if pattern != Storm {
-				continue
-			}
-			if !yield(j) {
+		for _, stage := range s.Stages() {
+			if !s.playStage(stage, yield) {
 				return
 			}
 		}
 	}
+}
+
+// playStage yields one stage's jobs, and reports whether more are wanted.
+func (s *schedule) playStage(stage Stage, yield func(job) bool) bool {
+	rate := stage.Rate + s.StormRate
+	for due := stage.From; rate*s.share > 0; {
+		due += time.Duration(s.random.ExpFloat64() / (rate * s.share) * float64(time.Second))
+		if due >= stage.To {
+			break
+		}
+		pattern := s.Pattern
+		if due < s.PatternAt {
+			pattern = Standard
+		}
+		j := job{due: due, key: s.StormKey(), storm: true}
+		if s.random.Float64()*rate < stage.Rate {
+			j.key, j.delete = s.ordinary(pattern)
+			j.storm = false
+		} else if pattern != Storm {
+			continue
+		}
+		if !yield(j) {
+			return false
+		}
+	}
+	return true
 }
 
 // Mix returns a function that draws the next edit of the standard mix, as a member's crews would.

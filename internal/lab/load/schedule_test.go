@@ -48,7 +48,7 @@ func TestTheStandardMix(t *testing.T) {
 	wantNear(t, "the share of deletes", deletes/all, 0.05)
 	wantNear(t, "the share of creates", 1-old/all, 0.05)
 	wantNear(t, "the share of hot records", hot/all, 0.09+0.86*1000/100_000)
-	shares := slices.Sorted(slices.Values(plan.shares()))
+	shares := slices.Sorted(slices.Values(plan.Shares()))
 	wantNear(t, "the busiest depot over the median", shares[14]/shares[7], 10)
 }
 

@@ -70,10 +70,40 @@ func (s space) get(ctx context.Context, key records.Key) (r record, err error) {
 		item, err = s.Get(ctx, key.String())
 		r = s.ofItem(item)
 	}
+	return r.asked(key), err
+}
+
+// asked returns the record as the answer about a key.
+func (r record) asked(key records.Key) record {
 	if r.key != key {
 		r.wrong = fmt.Errorf("asked for %s, and was given %s", key, r.key)
 	}
-	return r, err
+	return r
+}
+
+// getMany is get for several keys in one call.
+func (s space) getMany(ctx context.Context, keys []records.Key) (found []record, _ error) {
+	var names []string
+	for _, key := range keys {
+		names = append(names, key.String())
+	}
+	wanted := client.Keys{Values: names}
+	if s.documents() {
+		wanted = client.Keys{Docs: names}
+	}
+	answer, err := s.Read(ctx, wanted)
+	if err != nil {
+		return nil, err
+	} else if got := len(answer.Docs) + len(answer.Values); got != len(keys) {
+		return nil, fmt.Errorf("asked for %d records, and was given %d", len(keys), got)
+	}
+	for i, doc := range answer.Docs {
+		found = append(found, s.ofDocument(doc).asked(keys[i]))
+	}
+	for i, item := range answer.Values {
+		found = append(found, s.ofItem(item).asked(keys[i]))
+	}
+	return found, nil
 }
 
 // save makes an edit in place of what was read.

@@ -33,11 +33,21 @@ func MachineCPU() (time.Duration, error) {
 	return fromSeconds(c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal), err
 }
 
-// CoreTimes returns how long a core has been idle, and how long its host has kept it waiting. Both are 0 if the kernel does not say.
-func CoreTimes(core int) (idle, stolen time.Duration) {
+// CoreTimes divides all of a core's time.
+type CoreTimes struct {
+	Busy   time.Duration // with programs, the kernel and interrupts
+	Disk   time.Duration // idle, while something awaited the disk
+	Idle   time.Duration
+	Stolen time.Duration // by its host
+}
+
+// CoreTimesOf returns those of a core. All are 0 if the kernel does not say.
+func CoreTimesOf(core int) CoreTimes {
 	stat, _ := kernelStat()
 	c := stat.CPU[int64(core)]
-	return fromSeconds(c.Idle + c.Iowait), fromSeconds(c.Steal)
+	ticks := func(seconds float64) time.Duration { return fromSeconds(seconds).Round(clockTick) }
+	return CoreTimes{ticks(c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ), ticks(c.Iowait), ticks(c.Idle),
+		ticks(c.Steal)}
 }
 
 func kernelStat() (procfs.Stat, error) {

@@ -33,10 +33,20 @@ func UsageOf(pid int) (Usage, error) {
 		return Usage{}, fmt.Errorf("read usage of process %d: %w", pid, err)
 	}
 	return Usage{
-		CPU:          fromSeconds(stat.CPUTime()),
+		CPU:          time.Duration(stat.UTime+stat.STime) * clockTick,
 		Kernel:       time.Duration(stat.STime) * clockTick,
 		Resident:     int64(status.VmRSS),
 		PeakResident: int64(status.VmHWM),
 		DiskWritten:  int64(io.WriteBytes),
 	}, nil
+}
+
+// TurnsOf returns how often a process's threads have been given a core, or 0 if the kernel does not say.
+func TurnsOf(pid int) (turns int64) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat() // it may have ended since it was listed
+		turns += int64(stat.RunTimeslices)
+	}
+	return turns
 }

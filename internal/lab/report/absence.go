@@ -36,6 +36,9 @@ type Period struct{ From, To time.Duration }
 // Holds reports whether t is in the period.
 func (p Period) Holds(t time.Duration) bool { return p.From <= t && t < p.To }
 
+// Length returns how long the period is.
+func (p Period) Length() time.Duration { return p.To - p.From }
+
 // pace is every member's readings in order of time, each with the most edits that
 // any member had delivered by then.
 type pace []load.Reading

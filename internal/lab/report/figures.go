@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sort"
 	"text/tabwriter"
 	"time"
 
@@ -18,28 +19,38 @@ const timelineRows = 30
 
 // Rates is what a member spent each second, on average, over a period.
 type Rates struct {
-	Cores, DiskBytes             float64
-	Sent, Received               float64 // bytes
-	Delivered, Duplicate         float64 // edits
-	Kernel, CoreIdle, CoreStolen float64 // shares of a core
+	Cores, DiskBytes      float64
+	Sent, Received        float64 // bytes
+	Delivered, Duplicate  float64 // edits
+	DeltaRecords, Wakeups float64
+	// These are shares of a core, as in load.Cost.
+	Kernel, CoreBusy, CoreDisk, CoreIdle, CoreStolen float64
 }
 
 // RatesOf averages the readings that cover p.
 func RatesOf(r *load.Result, p Period) (rates Rates) {
 	var seconds float64
-	for i := 1; i < len(r.Readings); i++ {
-		if now := r.Readings[i]; p.Holds(now.At - load.ReadingInterval/2) {
-			seconds += (now.At - r.Readings[i-1].At).Seconds()
-			rates.add(Rates{
-				float64(now.CPUMillis) / 1000, float64(now.DiskKiB << 10), float64(now.Sent),
-				float64(now.Received), float64(now.Delivered), float64(now.Duplicate),
-				float64(now.KernelMillis) / 1000, float64(now.CoreIdleMillis) / 1000, float64(now.CoreStolenMillis) / 1000,
-			}, 1)
-		}
+	first := sort.Search(len(r.Readings), func(i int) bool { return r.Readings[i].At-load.ReadingInterval/2 >= p.From })
+	for i := max(first, 1); i < len(r.Readings) && p.Holds(r.Readings[i].At-load.ReadingInterval/2); i++ {
+		seconds += (r.Readings[i].At - r.Readings[i-1].At).Seconds()
+		rates.add(ratesOf(r.Readings[i].Cost), 1)
 	}
 	var mean Rates
 	mean.add(rates, 1/max(seconds, load.ReadingInterval.Seconds()))
 	return mean
+}
+
+// ratesOf takes a cost to be one second's.
+func ratesOf(c load.Cost) Rates {
+	share := func(millis int64) float64 { return float64(millis) / 1000 }
+	return Rates{
+		Cores: share(c.CPUMillis), DiskBytes: float64(c.DiskKiB << 10), Sent: float64(c.Sent),
+		Received:  float64(c.Received),
+		Delivered: float64(c.Delivered), Duplicate: float64(c.Duplicate),
+		DeltaRecords: float64(c.DeltaRecords), Wakeups: float64(c.Wakeups),
+		Kernel: share(c.KernelMillis), CoreBusy: share(c.CoreBusyMillis), CoreDisk: share(c.CoreDiskMillis),
+		CoreIdle: share(c.CoreIdleMillis), CoreStolen: share(c.CoreStolenMillis),
+	}
 }
 
 func (r *Rates) add(o Rates, weight float64) {
@@ -49,9 +60,21 @@ func (r *Rates) add(o Rates, weight float64) {
 	r.Received += o.Received * weight
 	r.Delivered += o.Delivered * weight
 	r.Duplicate += o.Duplicate * weight
+	r.DeltaRecords += o.DeltaRecords * weight
+	r.Wakeups += o.Wakeups * weight
 	r.Kernel += o.Kernel * weight
+	r.CoreBusy += o.CoreBusy * weight
+	r.CoreDisk += o.CoreDisk * weight
 	r.CoreIdle += o.CoreIdle * weight
 	r.CoreStolen += o.CoreStolen * weight
+}
+
+// twice returns the edits that came again, in percent of those that were delivered.
+func (r Rates) twice() float64 {
+	if r.Duplicate == 0 {
+		return 0
+	}
+	return 100 * r.Duplicate / r.Delivered
 }
 
 // costs returns the mean rates of the members that were reachable all through p,
@@ -66,8 +89,10 @@ func (run *Run) costs(p Period) (mean, most Rates) {
 	return mean, most
 }
 
-// Measured returns the period after the warm-up.
-func (run *Run) Measured() Period { return Period{run.Plan.Warmup, run.Plan.End()} }
+// Measured returns the main job, after its warm-up.
+func (run *Run) Measured() Period {
+	return Period{run.Plan.Warmup, run.Plan.Warmup + run.Plan.Duration}
+}
 
 // Quantile merges histograms of a Result, and returns the quantile q in milliseconds.
 func Quantile(q float64, snapshots ...*hdrhistogram.Snapshot) float64 {
@@ -91,7 +116,6 @@ func (run *Run) Sheet(spreads Spreads) *Sheet {
 	s.Note("machine", "%s", run.machines())
 	run.addEdits(s)
 	run.addCosts(s)
-	run.addPlacements(s)
 	times := spreads.Everywhere(run.Measured())
 	s.Add("everywhere_samples", float64(len(times)), "edits")
 	s.Add("everywhere_misses", float64(times.Misses()), "edits")
@@ -157,7 +181,7 @@ func (run *Run) addCosts(s *Sheet) {
 	s.Add("uplink_mean", mean.Sent*8/1e6, "Mbit/s")
 	s.Add("uplink_max_over_mean", most.Sent/mean.Sent, "x")
 	s.Add("wire_bytes", mean.Received/mean.Delivered, "bytes an edit for each replica")
-	s.Add("received_twice", 100*mean.Duplicate/mean.Delivered, "%")
+	s.Add("received_twice", mean.twice(), "%")
 }
 
 func (run *Run) addAbsences(s *Sheet, spreads Spreads) {
@@ -169,7 +193,7 @@ func (run *Run) addAbsences(s *Sheet, spreads Spreads) {
 	var away time.Duration
 	for r := range run.present {
 		for _, a := range run.absences[r.Member] {
-			away += max(0, min(a.To, run.Plan.End())-max(a.From, run.Plan.Warmup))
+			away += max(0, min(a.To, run.Measured().To)-max(a.From, run.Plan.Warmup))
 		}
 	}
 	s.Add("members_away_mean", float64(away)/float64(run.Plan.Duration), "members")

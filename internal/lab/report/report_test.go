@@ -58,7 +58,13 @@ func TestVerifyCatchesEachWayOfBeingWrong(t *testing.T) {
 		"same clock, other contents": {spoil: func(r *load.Result) { r.Final.Contents = "other" }, want: "differ"},
 		"another slice":              {spoil: func(r *load.Result) { r.Final.Prefix, r.Final.Contents = "wagon/1", "other" }},
 		"another slice and clock":    {spoil: func(r *load.Result) { r.Final.Prefix, r.Final.Clock = "wagon/1", "other" }, want: "differ"},
-		"a wrong answer":             {spoil: func(r *load.Result) { r.Wrong = []string{"torn value"} }, want: "torn value"},
+		"a later clock as well": {spoil: func(r *load.Result) {
+			r.Final.Clock, r.Clocks = "later", []string{"same"}
+		}},
+		"only other clocks": {spoil: func(r *load.Result) {
+			r.Final.Clock, r.Clocks = "later", []string{"earlier"}
+		}, want: "differ"},
+		"a wrong answer": {spoil: func(r *load.Result) { r.Wrong = []string{"torn value"} }, want: "torn value"},
 	} {
 		results := threeDepots()
 		results[0].Ledger, results[1].Ledger = c.writer, c.reader
@@ -80,12 +86,20 @@ func TestASeededRecordThatNobodyEditedMustBeThere(t *testing.T) {
 	}
 }
 
-func TestAMissingResultIsNamedAndWhatItMayHaveReplacedIsCounted(t *testing.T) {
-	results := threeDepots()
-	results[0].Ledger.Fates = []load.Fate{load.Acknowledged}
-	run := mustRun(t, results[:2], nil)
-	if unaccounted, err := run.Verify(); unaccounted != 1 || err != nil || len(run.Unfinished()) != 1 {
-		t.Errorf("got %d unaccounted, %v, and unfinished members %v", unaccounted, err, run.Unfinished())
+func TestOnlyAValueWhoseKeyAMissingMemberWasDueToEditMayBeGone(t *testing.T) {
+	plan := load.Plan{Catalog: records.Catalog{Seed: 1, Records: 1000}, Members: 3, Rate: 10, Skew: 1,
+		Duration: time.Minute}
+	for _, isEdited := range []bool{true, false} {
+		serial := slices.IndexFunc(plan.Keys(0), func(key records.Key) bool {
+			return slices.Contains(plan.Keys(2), key) == isEdited
+		})
+		results := threeDepots()[:2]
+		results[0].Plan, results[1].Plan = plan, plan
+		results[0].Ledger.Fates = append(make([]load.Fate, serial), load.Acknowledged)
+		if unaccounted, err := mustRun(t, results, nil).Verify(); (unaccounted == 1) != isEdited ||
+			(err == nil) != isEdited {
+			t.Errorf("with the key edited=%t, got %d unaccounted and %v", isEdited, unaccounted, err)
+		}
 	}
 }
 
@@ -171,7 +185,7 @@ func TestAnAbsenceLastsUntilTheMemberHasCaughtUpAndLagAloneIsNone(t *testing.T) 
 			reading := load.Reading{At: time.Duration(second) * time.Second, Edits: 100 * second, Cost: load.Cost{Delivered: 100}}
 			switch {
 			case r.Name == "b" && second > 5: // falls behind with its links up
-				reading.Edits, reading.Condition = 500, load.CatchingUp
+				reading.Edits = 500
 			case r.Name == "c" && second > 5 && second < 10:
 				reading = load.Reading{At: reading.At, Condition: load.Down}
 			case r.Name == "c" && second >= 10 && second < 14:

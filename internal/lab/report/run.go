@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"depotledger.example/depot/internal/lab/load"
@@ -36,7 +37,7 @@ func NewRun(results []*load.Result, excuses Excuses) (*Run, error) {
 		if other.Start.Equal(plan.Start) {
 			other.Start = plan.Start
 		}
-		if other != plan {
+		if !reflect.DeepEqual(other, plan) {
 			return nil, fmt.Errorf("members %d and %d ran different plans", results[0].Member, r.Member)
 		}
 		if run.Results[r.Member] != nil {
@@ -56,25 +57,14 @@ func NewRun(results []*load.Result, excuses Excuses) (*Run, error) {
 	return run, nil
 }
 
-// Unfinished lists the members with no result, or whose replica was never audited.
-func (run *Run) Unfinished() (members []int) {
-	for member, r := range run.Results {
-		if r == nil || r.Final == (load.Final{}) {
-			members = append(members, member)
-		}
-	}
-	return members
-}
-
 // Verify returns an error if any answer was wrong, if the audited replicas
 // differ, or if any write is not where the ledgers say it must be.
 //
-// A value that is gone with no write known to have replaced it is lost. But
-// when results are missing, one of their writes may have replaced it: such
-// values are then only counted.
+// A value that is gone with no write known to have replaced it is lost. But when results are missing, one of their
+// writes may have replaced it. So it is only counted, if one of those members was due to edit its key.
 func (run *Run) Verify() (unaccounted int, err error) {
 	var faults []error
-	var first *load.Result
+	clock := run.commonestClock()
 	firstOfSlice := map[string]*load.Result{}
 	for r := range run.present {
 		for _, wrong := range r.Wrong {
@@ -82,29 +72,66 @@ func (run *Run) Verify() (unaccounted int, err error) {
 		}
 		if r.Final == (load.Final{}) {
 			continue
+		} else if !slices.Contains(clocksOf(r), clock) {
+			faults = append(faults, fmt.Errorf("%s and the others differ: it never had their clock, %s", r.Name, clock))
+			continue
 		}
 		other := cmp.Or(firstOfSlice[r.Final.Prefix], r)
-		first, firstOfSlice[r.Final.Prefix] = cmp.Or(first, r), other
-		if r.Final.Clock != first.Final.Clock {
-			other = first
-		}
-		if r.Final != other.Final {
+		if firstOfSlice[r.Final.Prefix] = other; r.Final.Contents != other.Final.Contents ||
+			r.Final.Keys != other.Final.Keys {
 			faults = append(faults, fmt.Errorf("%s and %s differ: %+v against %+v", r.Name, other.Name, r.Final, other.Final))
 		}
 	}
-	if first == nil {
+	if len(firstOfSlice) == 0 {
 		faults = append(faults, errors.New("no replica was audited"))
 	}
 	books := run.balance()
-	if slices.Contains(run.Results, nil) {
-		unaccounted, books.lost = len(books.lost), nil
-	}
+	gone := len(books.lost)
+	books.lost = run.unexplained(books.lost)
+	unaccounted = gone - len(books.lost)
 	faults = append(faults,
 		fault(books.lost, "acknowledged writes are gone, though no write had read them"),
 		fault(books.undead, "values are still there, though an acknowledged write replaced them"),
 		fault(books.phantom, "writes that were refused were made"))
 	faults = slices.DeleteFunc(faults, func(err error) bool { return err == nil })
 	return unaccounted, errors.Join(faults[:min(len(faults), 20)]...)
+}
+
+// clocksOf returns those at which a replica had its Final contents.
+func clocksOf(r *load.Result) []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(r.Clocks), r.Final.Clock))))
+}
+
+// commonestClock returns the one that most of the audited replicas have had.
+func (run *Run) commonestClock() (commonest string) {
+	counts := map[string]int{}
+	for r := range run.present {
+		for _, clock := range clocksOf(r) {
+			if counts[clock]++; r.Final != (load.Final{}) && (commonest == "" || counts[clock] > counts[commonest]) {
+				commonest = clock
+			}
+		}
+	}
+	return commonest
+}
+
+// unexplained returns those of some writes whose keys no member with a missing result was due to edit.
+func (run *Run) unexplained(gone []records.ID) []records.ID {
+	if len(gone) == 0 || !slices.Contains(run.Results, nil) {
+		return gone
+	}
+	edited, keys := map[records.Key]bool{}, map[int][]records.Key{}
+	for member, r := range run.Results {
+		if keys[member] = run.Plan.Keys(member); r == nil {
+			for _, key := range keys[member] {
+				edited[key] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(gone, func(id records.ID) bool {
+		written := keys[id.Writer()]
+		return id.Serial() < len(written) && edited[written[id.Serial()]]
+	})
 }
 
 // present yields the results that are not missing.

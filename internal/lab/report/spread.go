@@ -15,8 +15,8 @@ const escapeTime = 2 * load.ReadingInterval
 const (
 	// stragglers is how many of the last replicas AllButSix leaves out: a hundredth of Hollin's.
 	stragglers = 6
-	// spell is the length of the periods that WorstSpell compares.
-	spell = 10 * time.Second
+	// spellLength is the length of the periods that WorstSpell compares.
+	spellLength = 10 * time.Second
 )
 
 // Spread is how one sampled edit reached the replicas.
@@ -85,8 +85,8 @@ func (spreads Spreads) AllButSix(p Period) Times {
 // WorstSpell returns the ten seconds of p whose edits have the highest p99, and that p99 in milliseconds.
 // It tries a start at every second, so that no bad moment is halved by a boundary.
 func (spreads Spreads) WorstSpell(p Period) (worst Period, p99 float64) {
-	for from := p.From; from == p.From || from+spell <= p.To; from += time.Second {
-		window := Period{from, min(from+spell, p.To)}
+	for from := p.From; from == p.From || from+spellLength <= p.To; from += time.Second {
+		window := Period{from, min(from+spellLength, p.To)}
 		if millis := spreads.Everywhere(window).Millis(0.99); millis > p99 {
 			worst, p99 = window, millis
 		}
@@ -124,8 +124,11 @@ func (t Times) Millis(q float64) float64 {
 	if len(t) == 0 {
 		return math.NaN()
 	}
-	return Millis(t[max(0, int(math.Ceil(q*float64(len(t))))-1)])
+	return Millis(t.At(q))
 }
+
+// At returns the quantile q. There must be some times.
+func (t Times) At(q float64) time.Duration { return t[max(0, int(math.Ceil(q*float64(len(t))))-1)] }
 
 // Misses returns how many of the times are Never.
 func (t Times) Misses() int {

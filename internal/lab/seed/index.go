@@ -75,8 +75,6 @@ func awaitIndexes(ctx context.Context, dir string, count int) (err error) {
 		memberMemory = 1 << 30
 		// No round ends during a build, so the replica makes no baseline, retirement or other edit of its own.
 		endlessRound = 24 * time.Hour
-		// Closing drops an unfinished flush. A member builds that part again, so this wait only saves it the work.
-		lastFlush = time.Second
 	)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -88,22 +86,38 @@ func awaitIndexes(ctx context.Context, dir string, count int) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.Close()) }()
+	// Closing the indexes drops an unfinished flush, so they are done only once they open ready.
 	seeded := r.Clock()
+	for grace, built := 250*time.Millisecond, true; built && err == nil; grace *= 2 {
+		if grace > time.Minute {
+			return errors.New("they are built again at every opening")
+		}
+		built, err = buildOnce(ctx, r, count, grace)
+	}
+	if err == nil && !maps.Equal(seeded, r.Clock()) {
+		return errors.New("the replica has made an edit, which no other founder has")
+	}
+	return err
+}
+
+// buildOnce opens the indexes, and reports whether any had to be built. If so, it leaves them grace to be flushed.
+func buildOnce(ctx context.Context, r *replica.Replica, count int, grace time.Duration) (built bool, _ error) {
 	indexes := index.Open(r.Engine, r.KV(), slog.Default())
 	defer indexes.Close()
-	for ; context.Cause(ctx) == nil; time.Sleep(50 * time.Millisecond) {
-		statuses := indexes.Statuses()
-		switch {
-		case slices.ContainsFunc(statuses, func(s index.Status) bool { return s.Failing }):
-			return fmt.Errorf("an index has failed: %+v", statuses)
-		case !maps.Equal(seeded, r.Clock()):
-			return errors.New("the replica has made an edit, which no other founder has")
-		case len(statuses) == count && !slices.ContainsFunc(statuses, isBuilding):
-			time.Sleep(lastFlush)
-			return nil
+	statuses, err := indexes.List(ctx)
+	for ; err == nil; statuses, err = indexes.Statuses(), context.Cause(ctx) {
+		if len(statuses) != count || slices.ContainsFunc(statuses, func(s index.Status) bool { return s.Failing }) {
+			return built, fmt.Errorf("an index is missing or has failed: %+v", statuses)
+		} else if !slices.ContainsFunc(statuses, isBuilding) {
+			break
 		}
+		built = true
+		time.Sleep(50 * time.Millisecond)
 	}
-	return context.Cause(ctx)
+	if built {
+		time.Sleep(grace)
+	}
+	return built, err
 }
 
 // endIncarnation makes a store say that no member has served it, which a founder demands. The store still

@@ -40,6 +40,18 @@ type Past struct {
 	Absence Absence
 	// Indexed are the fields on which an index was declared and built.
 	Indexed []string
+	// Aged is the share of the documents that have been patched many times. It cannot go with an Absence.
+	Aged float64
+}
+
+// Check returns an error if a catalog cannot have had the past.
+func (p Past) Check(catalog records.Catalog) error {
+	if !(p.Aged >= 0 && p.Aged <= 1) {
+		return errors.New("the share of aged documents must be from 0 to 1")
+	} else if (p.Aged > 0 || len(p.Indexed) > 0) && catalog.Values != records.Documents {
+		return errors.New("only documents are aged or indexed\ntry: --values documents")
+	}
+	return nil
 }
 
 // retirements returns those of the past runs, the same for every founder. They are the edits of one origin.
@@ -120,7 +132,9 @@ func (c *Contents) writeStore(ctx context.Context, dataDir string, catalog recor
 			return err
 		}
 	}
-	progress := store.Progress{Clock: all, Lives: causal.Lives{}, Retiring: past.retirements(catalog.Seed)}
+	ages := ageing{catalog, past.Aged}
+	retired := append(past.retirements(catalog.Seed), ages.retirements()...)
+	progress := store.Progress{Clock: all, Lives: causal.Lives{}, Retiring: retired}
 	for _, r := range progress.Retiring {
 		all.Raise(r.By)
 	}
@@ -140,7 +154,7 @@ func (c *Contents) writeStore(ctx context.Context, dataDir string, catalog recor
 	for first := 0; first < catalog.Records && writing.Err() == nil; first += tableRecords {
 		path := filepath.Join(scratch, fmt.Sprintf("%d.sst", first))
 		tables = append(tables, path)
-		writers.Go(func() error { return writeTable(s, path, catalog, dictionary, origin, absence, first) })
+		writers.Go(func() error { return writeTable(s, path, ages, dictionary, origin, absence, first) })
 	}
 	if err := errors.Join(writers.Wait(), ctx.Err()); err != nil {
 		return fmt.Errorf("seed %s: %w", dataDir, err)
@@ -172,7 +186,8 @@ func writeRecord(s *store.Store, path, key string, value []byte, dot causal.Dot)
 }
 
 func writeTable(
-	s *store.Store, path string, catalog records.Catalog, d *envelope.Dictionary, origin causal.Origin, absence *absenceState, first int,
+	s *store.Store, path string, catalog ageing, d *envelope.Dictionary, origin causal.Origin, absence *absenceState,
+	first int,
 ) error {
 	table, err := s.NewTable(path)
 	if err != nil {
@@ -193,7 +208,13 @@ func writeTable(
 		if absence != nil {
 			absence.unsettle(i, &change)
 		}
-		err = table.Change(prefix+key.String(), change)
+		stored := change
+		if catalog.share > 0 {
+			stored.Adds = catalog.versions(i, *version, func(patch []byte) []byte {
+				return codec.Append(nil, patch, d)
+			})
+		}
+		err = table.Change(prefix+key.String(), stored)
 	}
 	return errors.Join(err, table.Close())
 }
