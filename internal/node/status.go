@@ -68,7 +68,8 @@ type Status struct {
 	ConflictsLagSeconds float64       `json:"conflicts_lag_seconds"`
 	SiblingLimits       SiblingLimits `json:"sibling_limits"`
 
-	Indexes []index.Status `json:"indexes"`
+	Indexes    []index.Status `json:"indexes"`
+	IndexEdits index.Edits    `json:"-"` // only the metrics have it
 
 	FullResyncs uint64               `json:"full_resyncs"`
 	Forks       int                  `json:"forks"` // found here, one for each peer that holds another branch
@@ -133,7 +134,7 @@ func (n *Node) Status() Status {
 		ConflictsLagSeconds: r.Conflicts().Lag().Seconds(), Conflicts: r.Conflicts().Count(), // in this order, since no lag vouches for the count
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
 
-		Indexes: current.indexes.Statuses(),
+		Indexes: current.indexes.Statuses(), IndexEdits: current.indexes.Edits(),
 
 		FullResyncs: c.FullResyncs.Load(), Forks: int(c.Forks.Load()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),

@@ -132,6 +132,8 @@ func indexes(out sink, s node.Status) {
 	}
 	gauge(out, "indexes_failing", "Indexes that could not be read or saved, and have saved nothing since.", failing)
 	gauge(out, "index_lag_seconds", "The time since the indexes had followed the whole log.", lag)
+	counter(out, "index_edits_carried_total", "Edits that have changed an index with no read.", s.IndexEdits.Carried)
+	counter(out, "index_edits_read_total", "Edits for which an index has had to read.", s.IndexEdits.LookedUp)
 	gauge(out, "index_bytes", "Disk used by the indexes.", bytes)
 	gauge(out, "index_build_ratio", "Roughly how much is built of the index that is furthest from ready; 1 when all are ready.", progress)
 }

@@ -153,10 +153,9 @@ func (a *Annotator) Seal(e *causal.Edit, f *causal.Frontier) {
 		a.window.settle(f.Clock)
 	}
 	if a.announces(len(f.Clock)) {
-		a.window.seen.Join(f.Clock)
 		e.Terms, a.announced, a.announcedAfter = appendAnnouncement(nil, c.id, f.Clock), time.Now(), a.window.listed
 	} else if len(drafted) > 0 && id(drafted) == c.id {
-		if r := a.choose(); r != nil && a.window.unchanged(hashKey(e.Key), r) {
+		if r := a.choose(f); r != nil && a.window.unchanged(hashKey(e.Key), r) {
 			e.Terms = slices.Concat(r.id[:], drafted[idBytes:])
 		}
 	}
@@ -174,9 +173,9 @@ func (a *Annotator) announces(origins int) bool {
 }
 
 // choose returns the newest reference that the other members probably have, or else the oldest that this one has, or nil.
-func (a *Annotator) choose() (chosen *reference) {
+func (a *Annotator) choose(f *causal.Frontier) (chosen *reference) {
 	for _, r := range slices.Backward(a.window.references) {
-		if a.window.has(r) {
+		if r.within(f.Covers) {
 			if chosen = r; a.hasSpread(1, r.heardAt, r.listed) {
 				break
 			}

@@ -157,10 +157,10 @@ func (b *bench) follow(what string, edits int, patch func(n int) string) {
 		}
 		must(b, b.replica.Store().Flush(b.Context()))
 	})
-	carried, lookedUp := b.indexes.Edits()
+	before := b.indexes.Edits()
 	b.measure(what, edits, b.flush)
-	carriedNow, lookedUpNow := b.indexes.Edits()
-	fmt.Printf("%28s %9d carried their rows, and %d needed a read\n", "", carriedNow-carried, lookedUpNow-lookedUp)
+	after := b.indexes.Edits()
+	fmt.Printf("%28s %9d carried their rows, and %d needed a read\n", "", after.Carried-before.Carried, after.LookedUp-before.LookedUp)
 }
 
 // install measures the indexes' checking of a state delta that patches one in so many documents.

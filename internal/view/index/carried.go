@@ -17,6 +17,7 @@ const aheadMax = 1 << 16
 // carried is the follower's state for the edits that carry their rows, and so need no read.
 type carried struct {
 	window window
+	seen   causal.Table[uint64] // no more than the replica's clock at the follower's position
 	// The window settles on clock once the follower has passed the position settleAt.
 	clock    causal.Clock
 	settleAt uint64
@@ -30,6 +31,7 @@ type carried struct {
 func (f *follower) forget() {
 	c := &f.carried
 	c.window.reset(f.catalog)
+	c.seen.Clear()
 	c.clock, c.settleAt, c.ahead = nil, math.MaxUint64, map[uint32]uint64{}
 }
 
@@ -44,9 +46,20 @@ func (f *follower) settle() {
 	}
 	if f.reached >= c.settleAt {
 		c.window.settle(c.clock)
+		for origin, counter := range c.clock {
+			*c.seen.At(origin) = max(*c.seen.At(origin), counter)
+		}
 		c.clock = nil
 	}
 }
+
+// noteBatch comes before a batch's edits are followed.
+func (c *carried) noteBatch(b *causal.Batch) {
+	*c.seen.At(b.First.Origin) = b.First.Counter + uint64(len(b.Edits)) - 1
+	c.window.noteBatch(b)
+}
+
+func (c *carried) covers(d causal.Dot) bool { return d.Counter <= c.seen.Get(d.Origin) }
 
 // noteAhead says that a key's rows have been read at a position that the follower has yet to reach.
 func (f *follower) noteAhead(key string, position uint64) {
@@ -65,8 +78,8 @@ func (f *follower) take(e *causal.Edit, dot causal.Dot, position uint64, indexes
 	c, hash := &f.carried, hashKey(e.Key)
 	if named, touched, rows := splitTerms(e.Terms); touched != 0 {
 		r := c.window.reference(named)
-		taken = r != nil && c.window.unchanged(hash, r) && c.ahead[hash] < position && !f.queue.has(e.Key) &&
-			f.parseChanges(touched, rows, dot, indexes)
+		taken = r != nil && r.within(c.covers) && c.window.unchanged(hash, r) &&
+			c.ahead[hash] < position && !f.queue.has(e.Key) && f.parseChanges(touched, rows, dot, indexes)
 		if taken {
 			f.applyChanges(e.Key, touched, position, indexes)
 			f.set.carriedEdits.Add(1)

@@ -129,7 +129,7 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 	})
 	for n := range f.run.Batches {
 		b := &f.run.Batches[n]
-		f.carried.window.noteBatch(&b.Batch)
+		f.carried.noteBatch(&b.Batch)
 		for i := range b.Edits {
 			if f.queue.full() {
 				f.drain(now, indexes)

@@ -51,10 +51,14 @@ func (s *Set) Statuses() []Status {
 	return statuses
 }
 
-// Edits counts those that have changed an index since this start: by the terms that they carried, and by a read.
-func (s *Set) Edits() (carried, lookedUp uint64) {
-	return s.carriedEdits.Load(), s.lookedUpEdits.Load()
+// Edits counts those that have changed an index since the set was opened.
+type Edits struct {
+	Carried  uint64 // by the rows that they carried
+	LookedUp uint64 // by a read
 }
+
+// Edits returns the counts so far. It waits for nothing.
+func (s *Set) Edits() Edits { return Edits{s.carriedEdits.Load(), s.lookedUpEdits.Load()} }
 
 // List is Statuses for the indexes that are declared now.
 func (s *Set) List(ctx context.Context) ([]Status, error) {

@@ -187,7 +187,6 @@ func (h *termsHistory) compare(d *depot) {
 }
 
 func (h *termsHistory) count(d *depot) {
-	carried, lookups := d.indexes.Edits()
-	h.carried.Add(carried)
-	h.lookups.Add(lookups)
+	h.carried.Add(d.indexes.Edits().Carried)
+	h.lookups.Add(d.indexes.Edits().LookedUp)
 }

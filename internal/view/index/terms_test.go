@@ -58,7 +58,7 @@ func TestEditsThatCarryTermsAreFollowedWithNoRead(t *testing.T) {
 					origin.patch(fmt.Sprintf("%04d", n), patch)
 				}
 				var reads atomic.Int64
-				_, lookups := receiver.indexes.Edits()
+				lookups := receiver.indexes.Edits().LookedUp
 				receiver.indexes.Paused(func() {
 					receiver.Replay(origin.Depot)
 					synctest.Wait()
@@ -70,7 +70,7 @@ func TestEditsThatCarryTermsAreFollowedWithNoRead(t *testing.T) {
 					})
 				})
 				_, err := receiver.indexes.Digests(t.Context(), false)
-				_, after := receiver.indexes.Edits()
+				after := receiver.indexes.Edits().LookedUp
 				if must(t, err); after-lookups > 1 || reads.Load() > 4 { // one edit may have announced a reference
 					t.Errorf("of 500 edits, %d were looked up, with %d reads", after-lookups, reads.Load())
 				}

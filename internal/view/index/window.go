@@ -21,7 +21,7 @@ const (
 type reference struct {
 	id      id
 	clock   causal.Clock
-	lacking []causal.Dot // the entries of clock that the window is not yet known to have seen
+	lacking []causal.Dot // the entries of clock that the replica is not yet known to have
 	heardAt time.Time
 	listed  uint32 // the window's count when it was heard
 }
@@ -40,8 +40,6 @@ type window struct {
 	retirements func() *causal.Retirements
 	capacity    int // a power of two
 
-	// seen is no more than the replica's clock, as of the last batch that was noted.
-	seen  causal.Clock
 	floor causal.Clock
 	// before has, for each origin, the counter before its first noted edit. It is nil once the window has settled.
 	before     causal.Clock
@@ -65,7 +63,7 @@ type listedEdit struct {
 func (w *window) reset(c *catalog) {
 	*w = window{
 		catalog: c, retirements: w.retirements, capacity: w.capacity,
-		seen: causal.Clock{}, floor: causal.Clock{}, before: causal.Clock{},
+		floor: causal.Clock{}, before: causal.Clock{},
 	}
 }
 
@@ -76,7 +74,6 @@ func (w *window) settled() bool { return w.before == nil }
 // The floor stays below the edits that have been listed. Some may be this member's own, which the others' references
 // will not cover until they have been sent.
 func (w *window) settle(clock causal.Clock) {
-	w.seen.Join(clock)
 	for origin, counter := range clock {
 		if before, noted := w.before[origin]; noted {
 			counter = min(counter, before)
@@ -92,7 +89,7 @@ func (w *window) settle(clock causal.Clock) {
 
 // noteBatch comes before the batch's edits are given to note.
 func (w *window) noteBatch(b *causal.Batch) {
-	if w.seen[b.First.Origin] = b.First.Counter + uint64(len(b.Edits)) - 1; w.settled() {
+	if w.settled() {
 		return
 	}
 	// A clock leaves out the origins that its retirements imply, so the floor must cover those retirements.
@@ -148,17 +145,17 @@ func (w *window) reference(wanted id) *reference {
 	return nil
 }
 
-// has reports whether the replica has had every edit under a reference.
-func (w *window) has(r *reference) bool {
-	for len(r.lacking) > 0 && w.seen.Covers(r.lacking[len(r.lacking)-1]) {
+// within reports whether the replica has had every edit under r. covers may pass only edits that it has had.
+func (r *reference) within(covers func(causal.Dot) bool) bool {
+	for len(r.lacking) > 0 && covers(r.lacking[len(r.lacking)-1]) {
 		r.lacking = r.lacking[:len(r.lacking)-1]
 	}
-	return w.settled() && len(r.lacking) == 0
+	return len(r.lacking) == 0
 }
 
-// unchanged reports whether the indexed fields of the key with a hash are as they are under one of the references.
+// unchanged reports whether the key with a hash has had no edit beyond one of the references that may change an index.
 func (w *window) unchanged(hash uint32, r *reference) bool {
-	if !w.has(r) {
+	if !w.settled() {
 		return false
 	} else if len(w.ring) == 0 {
 		return true

@@ -63,7 +63,7 @@ func TestAWindowNeverCallsAChangedKeyUnchanged(t *testing.T) {
 				w.apply(key, edits[key][len(edits[key])-1])
 			}
 			for _, r := range w.references {
-				if !w.unchanged(key, r) {
+				if !r.within(clock.Covers) || !w.unchanged(key, r) {
 					continue
 				}
 				same := clock.CoversAll(references[r.id])
