@@ -13,15 +13,15 @@ import (
 
 // tuning says how references are announced and kept. No answer depends on it, and only tests use another than usualTuning.
 type tuning struct {
-	// spread is how long a reference takes to reach every member. An edit names none that is younger, and
-	// none is announced within twice that of the last. An eighth of a window's edits counts for as much.
+	// spread is how long a reference and all its edits take to reach nearly every member. An edit prefers one that is
+	// so old, and none is announced sooner after the last. In a flood, a sixth of a window's edits counts for as much.
 	spread time.Duration
 	// An edit that may change an index announces a reference with a chance of one in editsPerOrigin times the clock's
 	// length. So the cluster needs nobody to choose the announcer, and references add about a byte to such an edit.
 	editsPerOrigin int
 }
 
-var usualTuning = tuning{spread: time.Second, editsPerOrigin: 8}
+var usualTuning = tuning{spread: 2 * time.Second, editsPerOrigin: 8}
 
 // referenceOriginsMax keeps an announcement within a few hundred kilobytes.
 const referenceOriginsMax = 16 << 10
@@ -36,6 +36,7 @@ type Annotator struct {
 	enabled func() bool
 	tuning  tuning
 	window  window
+	random  *rand.Rand
 	// announced is when this annotator last announced or heard a reference, and announcedAfter its window's count then.
 	announced      time.Time
 	announcedAfter uint32
@@ -49,7 +50,10 @@ func NewAnnotator(declarations []Declaration) *Annotator {
 }
 
 func newAnnotator(enabled func() bool, retirements func() *causal.Retirements) *Annotator {
-	return &Annotator{enabled: enabled, tuning: usualTuning, window: window{retirements: retirements, capacity: windowEdits}}
+	return &Annotator{
+		enabled: enabled, tuning: usualTuning, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		window: window{retirements: retirements, capacity: windowEdits},
+	}
 }
 
 // setCatalog is safe for concurrent use.
@@ -161,22 +165,21 @@ func (a *Annotator) Seal(e *causal.Edit, f *causal.Frontier) {
 	}
 }
 
-// hasSpread reports whether so many spreads have passed since a time, at which the window's count was listed.
-func (a *Annotator) hasSpread(spreads int, since time.Time, listed uint32) bool {
-	return int(a.window.listed-listed) >= spreads*a.window.capacity/8 ||
-		time.Since(since) >= time.Duration(spreads)*a.tuning.spread
+// hasSpread reports whether the tuning's spread has passed since a time, at which the window's count was listed.
+func (a *Annotator) hasSpread(since time.Time, listed uint32) bool {
+	return int(a.window.listed-listed) >= a.window.capacity/6 || time.Since(since) >= a.tuning.spread
 }
 
 func (a *Annotator) announces(origins int) bool {
-	return rand.IntN(1+a.tuning.editsPerOrigin*origins) == 0 && origins <= referenceOriginsMax &&
-		a.hasSpread(2, a.announced, a.announcedAfter)
+	return a.random.IntN(1+a.tuning.editsPerOrigin*origins) == 0 && origins <= referenceOriginsMax &&
+		a.hasSpread(a.announced, a.announcedAfter)
 }
 
 // choose returns the newest reference that the other members probably have, or else the oldest that this one has, or nil.
 func (a *Annotator) choose(f *causal.Frontier) (chosen *reference) {
 	for _, r := range slices.Backward(a.window.references) {
 		if r.within(f.Covers) {
-			if chosen = r; a.hasSpread(1, r.heardAt, r.listed) {
+			if chosen = r; a.hasSpread(r.heardAt, r.listed) {
 				break
 			}
 		}

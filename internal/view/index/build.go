@@ -24,6 +24,8 @@ const (
 	buildStepTime              = 20 * time.Millisecond
 	// buildLookKeys are checked between two looks at the clock, and take under a slice.
 	buildLookKeys = 16
+	// usualRecordBytes turns a range's bytes into an estimate of its keys.
+	usualRecordBytes = 128
 )
 
 // build checks some keys against their documents, and reports whether there were any that it could try. The indexes must have
@@ -330,6 +332,5 @@ func (ix *index) uncheckedBytes(now *kv.Moment) (bytes int64) {
 
 // keysToCheck estimates how many are left.
 func (ix *index) keysToCheck(now *kv.Moment) int64 {
-	const usualRecordBytes = 128
 	return int64(ix.staleCount()) + ix.uncheckedBytes(now)/usualRecordBytes
 }

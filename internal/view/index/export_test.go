@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,11 +20,21 @@ func (s *Set) ShrinkPages() { s.bounds = bounds{work: 3 * documentWork, time: ti
 // Hasten makes references frequent, and windows so many edits long. It must come before any edit.
 func (s *Set) Hasten(windowEdits int) {
 	s.Paused(func() {
-		s.annotator.tuning = tuning{editsPerOrigin: 1}
+		s.annotator.tuning, s.annotator.random = tuning{editsPerOrigin: 1}, rand.New(rand.NewPCG(uint64(s.eng.Options().Member), 0))
 		s.annotator.window.capacity, s.follower.carried.window.capacity = windowEdits, windowEdits
 		s.annotator.forget()
 		s.follower.forget()
 	})
+}
+
+// AnnounceNext has the next edit that may change an index announce a reference, and no other for an hour.
+func (s *Set) AnnounceNext() {
+	s.annotator.tuning, s.annotator.announced = tuning{spread: time.Hour}, time.Time{}
+}
+
+// NeverAnnounce undoes AnnounceNext.
+func (s *Set) NeverAnnounce() {
+	s.annotator.tuning, s.annotator.announced = tuning{spread: time.Hour}, time.Now()
 }
 
 // Audit checks that each index has just the entries that its digest stands for.
@@ -36,6 +47,9 @@ func (s *Set) Audit(ctx context.Context) (err error) {
 
 // AwaitAtMost sets how many keys a query waits for, when a state delta has left them to be checked.
 func (s *Set) AwaitAtMost(keys int64) { s.Paused(func() { s.awaitedKeys = keys }) }
+
+// ListAtMost sets how many keys a state delta may have, and still be checked key by key wherever they are dense.
+func (s *Set) ListAtMost(keys uint64) { s.Paused(func() { s.listedKeys = keys }) }
 
 // WithholdDescriptors leaves the indexes only so many more, until end.
 func (s *Set) WithholdDescriptors(left int64) (end func()) {

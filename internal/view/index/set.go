@@ -54,8 +54,9 @@ type Set struct {
 	files     *rationedFS
 	annotator *Annotator
 	bounds    bounds
-	// awaitedKeys is catchUpKeys, except in tests.
+	// awaitedKeys and listedKeys are catchUpKeys, except in tests. A state delta of up to listedKeys is checked key by key.
 	awaitedKeys int64
+	listedKeys  uint64
 	indexes     atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
 	wake        signal.Nudge
 
@@ -87,7 +88,8 @@ type Set struct {
 // Open starts to keep the indexes that a replica's records declare.
 func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 	s := &Set{
-		eng: eng, db: db, logger: logger, round: eng.Options().Round, bounds: pageBounds, awaitedKeys: catchUpKeys,
+		eng: eng, db: db, logger: logger, round: eng.Options().Round, bounds: pageBounds,
+		awaitedKeys: catchUpKeys, listedKeys: catchUpKeys,
 		wake: signal.NewNudge(), declaring: signal.NewMutex(), lock: signal.NewMutex(), deltas: signal.NewMutex(), opened: time.Now(),
 		files: newRationedFS(disk.Impatient(eng.Volume()), vfs.DescriptorLimit()/descriptorShare), // an index never waits for room, which the log may need
 	}

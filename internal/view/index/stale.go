@@ -87,7 +87,23 @@ func (s *Set) changedAt(position uint64, now *kv.Moment) (ranges []store.Range, 
 			listed = append(listed, staleKeys{table, store.Ranges{keys}, count})
 		}
 	}
-	return d.Ranges, listed
+	return s.scanWhereDense(d.Ranges, listed, now)
+}
+
+// scanWhereDense moves the tables of a large delta that list over a quarter of their keys to the ranges that are checked whole.
+// A scan is then quicker than the seeks. It also lets edits use the rows that they carry, which none can while a listed key waits.
+func (s *Set) scanWhereDense(ranges []store.Range, listed []staleKeys, now *kv.Moment) ([]store.Range, []staleKeys) {
+	if (&checkpoint{Stale: listed}).staleCount() <= s.listedKeys {
+		return ranges, listed
+	}
+	listed = slices.DeleteFunc(listed, func(stale staleKeys) bool {
+		dense := 4*int64(stale.Left) > now.Bytes(stale.Keys[0])/usualRecordBytes
+		if dense {
+			ranges = append(ranges, stale.Keys...)
+		}
+		return dense
+	})
+	return store.Union(ranges), listed
 }
 
 // noteStale adds those of some keys that the index has, and would not check anyway.

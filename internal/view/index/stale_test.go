@@ -147,3 +147,21 @@ func TestAStateDeltaOverDamagedRecordsIsNotTakenOnTrust(t *testing.T) {
 		d.check(byDigit)
 	})
 }
+
+func TestALargeStateDeltaIsCheckedByAScan(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.fill(1000)
+		d.declare("by-digit", "/digit")
+		d.indexes.ListAtMost(100)
+		other := newDepot(t, 2)
+		other.Replay(d.Depot)
+		for n := range 500 {
+			other.patch(fmt.Sprintf("%04d", 2*n), []string{`{"digit":"even"}`, ""}[n%2])
+		}
+		d.Transfer(other.Depot)
+		if read := d.built()[0].Documents; read < 700 {
+			t.Errorf("it has read %d documents, which are only those that changed", read)
+		}
+		must(t, d.indexes.CompareWithDocuments(t.Context()))
+	})
+}

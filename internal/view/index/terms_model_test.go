@@ -59,6 +59,7 @@ func (h *termsHistory) run(window int) {
 		level := format.At([]int{format.Current, format.Previous}[member/3])
 		h.depots = append(h.depots, newDepot(h.t, member+1, func(o *replica.Options) { o.Format = level }).hasten(window))
 	}
+	h.depots[1].indexes.ListAtMost(0)
 	for _, declaration := range indextest.Declarations {
 		h.do(h.depots[0], func(d *depot) { must(h.t, d.indexes.Declare(h.t.Context(), declaration)) })
 	}

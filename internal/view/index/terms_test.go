@@ -7,33 +7,29 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replica/replicatest"
 )
 
 // withReference gives a test two depots that have 500 documents, an index, and a reference that covers them all.
 func withReference(t *testing.T, fields []string, test func(t *testing.T, origin, receiver *depot)) {
 	synctest.Test(t, func(t *testing.T) {
-		origin, receiver := newDepot(t, 1), newDepot(t, 2)
+		origin, receiver := newDepot(t, 1), newDepot(t, 2, replicatest.Roomy) // whose index flushes no table to read back
 		origin.fill(500)
 		origin.declare("by-digit", fields...)
+		origin.indexes.NeverAnnounce()
 		for n := range 500 {
 			origin.patch(fmt.Sprintf("%04d", n), `{"uses":{"$inc":1},"tags":{"a":true},"peak":{"$max":1}}`)
 		}
 		receiver.Replay(origin.Depot)
 		receiver.built()
-		for range 2 { // an announcement is all but sure within so many edits
-			time.Sleep(time.Minute)
-			for n := range 300 {
-				origin.patch("other", fmt.Sprintf(`{"digit":%d}`, n))
-			}
-		}
-		time.Sleep(time.Second)
+		origin.indexes.AnnounceNext()
+		origin.patch("other", `{"digit":1}`)
 		receiver.Replay(origin.Depot)
 		receiver.flushIndexes()
 		receiver.Compact()
@@ -71,7 +67,7 @@ func TestEditsThatCarryTermsAreFollowedWithNoRead(t *testing.T) {
 				})
 				_, err := receiver.indexes.Digests(t.Context(), false)
 				after := receiver.indexes.Edits().LookedUp
-				if must(t, err); after-lookups > 1 || reads.Load() > 4 { // one edit may have announced a reference
+				if must(t, err); after > lookups || reads.Load() > 0 {
 					t.Errorf("of 500 edits, %d were looked up, with %d reads", after-lookups, reads.Load())
 				}
 				must(t, receiver.indexes.CompareWithDocuments(t.Context()))
