@@ -243,9 +243,11 @@ To add an entry, name its file and its title for the decision. After the title p
 | [The console keeps a draft with the read that it was typed against](console-keeps-drafts.md) | 2027-01-08 | In force |
 | [The console tries a typed word wherever that is cheap](console-search.md) | 2027-01-08 | In force |
 | [Keep indexes exact, by a row that names each field's part](indexes.md) | 2027-01-08 | In force |
-| [Keep the rows though they miss 5 µs, and recheck only what a state delta changed](indexes-under-load.md) | 2027-01-08 | In force |
+| [Keep the rows though they miss 5 µs, and recheck only what a state delta changed](indexes-under-load.md) | 2027-01-08 | In force, but most edits now [carry their rows](terms-in-edits.md) |
 | [Give queries a share of head starts, and merge whole tiers](tail-of-a-query.md) | 2027-01-08 | In force |
 | [Answer a page without a sync, and overlap its reads](queries-without-a-sync.md) | 2027-01-09 | In force |
+| [Let an edit carry its rows, and check in memory that they hold](terms-in-edits.md) | 2027-01-10 | In force |
+| [Rewrite an index where walks lose time, and when it falls quiet](indexes-that-forget.md) | 2027-01-10 | In force |
 | [Send a key in the query unless it is plain](keys-in-the-query.md) | 2027-01-08 | In force |
 | [Start and serve whatever the network does](start-whatever-the-network-does.md) | 2027-01-08 | In force |
 | [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |

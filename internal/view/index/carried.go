@@ -12,7 +12,7 @@ import (
 )
 
 // aheadMax bounds the keys that a follower remembers to have read ahead of their edits.
-const aheadMax = 1 << 16
+const aheadMax = 1 << 18
 
 // carried is the follower's state for the edits that carry their rows, and so need no read.
 type carried struct {

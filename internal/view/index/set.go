@@ -1,12 +1,13 @@
 // Package index finds documents by what is in them.
 //
 // An index is declared once, in a replicated record. Each member builds its own from its records, keeps it in an LSM tree
-// of its own, and follows its log to keep it right. Nothing here is on the path of a save, and nothing is sent to a peer.
+// of its own, and follows its log to keep it right. Most edits carry the rows that they change, which an Annotator
+// has given them at their origin, so following them reads nothing. For the others the follower reads the row.
 //
 // The invariant: an index's entries are exactly those of the documents at its checkpoint's log position, apart from the keys
 // that the checkpoint lists as unchecked or stale, and the rows that say they were read later. A query takes a moment of the replica,
 // brings the index up to just that position, and refuses to answer about such keys. So its answer is a scan's of that moment.
-// journal/indexes.md compares the designs.
+// journal/indexes.md and journal/terms-in-edits.md compare the designs.
 package index
 
 import (

@@ -33,7 +33,7 @@ type reference struct {
 // and each of its references covers floor. So only the listed ones can lie beyond a reference.
 //
 // An origin asks its window before it lets an edit name a reference, and each receiver asks its own. If both say yes,
-// they had the same rows before the edit, since equal clocks mean equal data. No answer depends on the time.
+// they had the same rows before the edit, since equal clocks mean equal data (R33). No answer depends on the time.
 // See journal/terms-in-edits.md.
 type window struct {
 	catalog     *catalog

@@ -1,0 +1,56 @@
+# Let an edit carry its rows, and check in memory that they hold
+
+2027-01-10. In force.
+
+**The problem.** Among 600 real members, following the log for one index took 6.2 µs of an edit's 26, though only a sixth of the edits change that index.
+Each patch was decoded to see whether it named the field, and each one that did had [its row](indexes.md) read. With a store six times the memory on a disk of 2,000 reads a second,
+5,000 such edits a second left the index behind for good, and 44 queries of 45 got 503.
+
+The origin has just read the document, so it knows the old row and the new. The difficulty is that a receiver may have a concurrent edit, and then neither row is its own.
+
+## The options
+
+| option | gain | why not |
+| --- | --- | --- |
+| a flag that no indexed field has changed | 1.0 µs, in a prototype | the rows' reads remain |
+| an entry for each part, which a cut cancels in any order, and no rows | 5.0 µs, in a prototype that did not answer queries | see below |
+| read the rows later, in sorted batches | not built | every query must first settle the waiting edits |
+| call an edit concurrent by the wall clock, as the list of conflicts does | not built | a miss would leave a wrong entry for good |
+| name what the origin had by the watermark | not built | it stands still while any member is away, and one always is |
+| **name a clock that an edit has announced, and check the key against it at both ends** | below | chosen |
+
+Entries by part were the plan, and a model found no error in 968,000 deliveries. But the model asked only which terms a document has. Writing out the rest showed four gaps:
+
+- A range must count a document once. Today an entry links to its document's next lesser term, and two concurrent origins cannot know those links. A set of the keys met so far takes 320 MB for 40 million, and does not pass from page to page.
+- An edit with no terms, a state delta and a repair must remove entries that only the old record names. After a restart or a repair there is no old record, so the rows are needed anyway.
+- Compound indexes and counters would have kept today's path, so there would have been two kinds of index.
+- Every index of release 3.0 would have needed converting, with both kinds answering meanwhile.
+
+## The design
+
+Now and then an edit carries its origin's whole clock, which is a *reference*. An edit that changes an index names a reference in six bytes, and carries the old and the new row.
+
+Each member lists the last 131,072 edits that may have changed an index, and keeps a *floor* that covers all the earlier ones. It keeps only references that cover the floor.
+So it can tell in memory that a key has had no such edit beyond a reference. If it also has every edit under that reference, the key's fields are just as they are under that clock.
+The origin checks that before it names the reference, and each receiver checks it again. If both pass, both had the same rows, since equal clocks mean equal data (R33). Otherwise the receiver reads, as it always did.
+
+- **Any kind of field is covered,** since the origin sends the result: compound indexes, sets, counters, `$max` and `$min`, and conflicts that the origin has. A document with a ban or a remaking is left to a read, as are rows of over 512 bytes.
+- **What an index stores has not changed,** and nor have queries. Release 3.0 opens the folder, and nothing is built again in either direction.
+- **Terms are only in the log.** No record keeps them, so they go when the log is trimmed.
+- **An edit that changes no index** carries a hash of its origin's declarations. A frame writes a repeat of that as one byte.
+- **Nobody is chosen to announce.** Each indexed edit does so with a chance of one in eight times the clock's length, and not within two seconds of the last.
+
+## Wrong guesses
+
+- **The origin could ask its own index's follower.** But when followers lag everywhere, no edit would get terms, and edits without terms keep followers lagging. So the origin has a list of its own, which is filled as edits are applied.
+- **The origin need not check, since an edit waits for the versions in its record (R3).** An increment waits for nothing, and an expired member may lack a tombstone that the origin has trimmed.
+- **The floor can be the clock at the start.** A member that was killed or cut off has edits of its own that no reference covers until it has caught up, so its whole backlog would have been read. The floor now stays below every listed edit, and such edits stay listed.
+
+## The checks
+
+`TestCarriedRowsLeaveEveryIndexAsItsDocumentsAre` runs four replicas through travelling contexts, partial deliveries, state deltas, power cuts, trimming past an expired member, changing declarations, edits with no terms, and a member at level 3.
+It compares every row and entry with the merged documents.
+
+The argument needs equal clocks to mean equal data, which is false between the branches of a fork that nobody has found yet. A wrong old row would then leave a stray entry.
+So each scrub sums an index's entries, compares that with the digest that the rows have kept, and has the index built again if they differ.
+
