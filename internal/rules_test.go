@@ -52,7 +52,7 @@ var layers = [][]string{
 	{"budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format", "causal/abridge"},
-	{"frame", "storage/sstable", "document", "storage/envelope"},
+	{"frame", "packed", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide", "view/selector", "edge/wire"},
 	{"storage/merge"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed"},

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
@@ -116,7 +117,8 @@ func (d *DB) recover() (err error) {
 func (d *DB) openLog() error {
 	log, err := wal.Open(wal.Options{
 		FS: d.Volume, Dir: d.path(LogDir), Member: origin.Member(), Limit: d.opts.LogLimit, Memory: d.opts.Tree.MemtableBytes / 4,
-		First: d.Position() + 1, ReadOnly: d.opts.ReadOnly, Stored: d.stored, Spare: d.spares, OnFailure: d.stop,
+		Format: format.At(format.Previous), // its entries are notes, which packing would not shorten
+		First:  d.Position() + 1, ReadOnly: d.opts.ReadOnly, Stored: d.stored, Spare: d.spares, OnFailure: d.stop,
 	})
 	if err != nil {
 		return err

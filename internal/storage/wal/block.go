@@ -6,6 +6,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 )
 
 // A segment file is a run of blocks. Each is this header, a payload, and endMark:
@@ -14,7 +15,7 @@ import (
 //	check   4  CRC of the segment's salt, the block's offset, and the rest of the header
 //	crc     4  of the payload
 //	length  4  of the payload
-//	entries 4  how many it holds; 0 for the index. The top bit says that the payload is framed (framed.go)
+//	entries 4  how many it holds; 0 for the index. The top two bits say how the payload is coded
 //	first   8  position of the first
 //	synced  4  how much of the file had been synced when this was written
 //
@@ -31,8 +32,20 @@ const (
 	blockBytes = 16 << 10
 	// chunkBytes is how much is read or written at a time.
 	chunkBytes = 128 << 10
+	// pageBytes is what a sync writes at least. A block of paddedEntriesMin or more may be padded to the end of its
+	// page, so that the next sync need not write that page again. That is allowed paddingPerEntry for each entry in
+	// the write, which Reserve has covered.
+	pageBytes, paddingMax, paddingPerEntry, paddedEntriesMin = 4 << 10, 3 << 10, entryBytes / 4, 8
+)
 
-	framedBit = 1 << 31
+// A coding is how a payload holds its entries.
+type coding uint32
+
+const (
+	plainCoding  coding = 0
+	packedCoding coding = 1 << 30 // packed.go
+	framedCoding coding = 1 << 31 // framed.go
+	codingBits          = uint32(packedCoding | framedCoding)
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -43,7 +56,7 @@ type header struct {
 	length, entries int
 	first           uint64
 	synced          int64
-	framed          bool
+	coding          coding
 }
 
 // size returns the bytes of the whole block.
@@ -73,11 +86,7 @@ func finishBlock(b []byte, start int, at place, h header) []byte {
 	copy(head, magic)
 	binary.BigEndian.PutUint32(head[8:], crc32.Checksum(payload, castagnoli))
 	binary.BigEndian.PutUint32(head[12:], uint32(len(payload)))
-	entries := uint32(h.entries)
-	if h.framed {
-		entries |= framedBit
-	}
-	binary.BigEndian.PutUint32(head[16:], entries)
+	binary.BigEndian.PutUint32(head[16:], uint32(h.entries)|uint32(h.coding))
 	binary.BigEndian.PutUint64(head[20:], h.first)
 	binary.BigEndian.PutUint32(head[28:], uint32(h.synced))
 	binary.BigEndian.PutUint32(head[4:], at.check(head))
@@ -92,8 +101,8 @@ func parseHeader(b []byte, at place) (header, bool) {
 	return header{
 		crc:     binary.BigEndian.Uint32(b[8:]),
 		length:  int(binary.BigEndian.Uint32(b[12:])),
-		entries: int(binary.BigEndian.Uint32(b[16:]) &^ framedBit),
-		framed:  binary.BigEndian.Uint32(b[16:])&framedBit != 0,
+		entries: int(binary.BigEndian.Uint32(b[16:]) &^ codingBits),
+		coding:  coding(binary.BigEndian.Uint32(b[16:]) & codingBits),
 		first:   binary.BigEndian.Uint64(b[20:]),
 		synced:  int64(binary.BigEndian.Uint32(b[28:])),
 	}, true
@@ -112,22 +121,30 @@ func appendEntry(b []byte, e Entry) []byte {
 	return codec.AppendBytes(codec.AppendBytes(codec.AppendUint(b, e.twin), e.Batch), e.Note)
 }
 
-// parseEntries returns a block's entries, which may alias its payload.
-func parseEntries(h header, payload []byte) (entries []Entry, ok bool) {
-	if h.framed {
-		entries, ok = parseFramed(h.entries, payload)
-	} else {
-		entries, ok = parsePlain(h.entries, payload)
+// parseEntries returns the entries of the block at an offset, which may alias its payload.
+// A packed block is sound without its codebook, and then has none.
+func (s *scanner) parseEntries(h header, offset int64, payload []byte) (entries []Entry, sound bool) {
+	switch h.coding {
+	case plainCoding:
+		entries, sound = parsePlain(h.entries, payload)
+	case framedCoding:
+		entries, sound = parseFramed(h.entries, payload)
+	case packedCoding:
+		book, rest := s.codebook(offset, payload)
+		if book == nil {
+			return nil, true
+		}
+		entries, sound = parsePacked(book, h.entries, rest)
 	}
-	for i := 0; i < len(entries) && ok; i++ {
+	for i := 0; i < len(entries) && sound; i++ {
 		e := &entries[i]
-		if e.Position = h.first + uint64(i); len(e.Batch) > 0 {
+		if e.Position = h.first + uint64(i); len(e.Batch) > 0 && e.Edits == 0 {
 			var err error
 			e.First, e.Edits, err = causal.BatchSpan(e.Batch)
-			ok = err == nil
+			sound = err == nil
 		}
 	}
-	return entries, ok && len(entries) == h.entries
+	return entries, sound && len(entries) == h.entries
 }
 
 func parsePlain(count int, payload []byte) (entries []Entry, ok bool) {
@@ -138,20 +155,47 @@ func parsePlain(count int, payload []byte) (entries []Entry, ok bool) {
 	return entries, !r.Failed()
 }
 
+// A blockWriter makes the blocks of one file after another, each of which it must be given in order.
+type blockWriter struct {
+	bytesMax int  // at about which a block is cut
+	codes    bool // its blocks need not be plain
+	format   *format.InUse
+	packer   blockPacker
+}
+
 // appendEntries appends one block, with as many of the entries as fill it, and returns how many that was.
 // A block that takes them all may be padded by up to so many bytes.
-func (s *stream) appendEntries(b []byte, at place, h header, entries []Entry, padding int) (_ []byte, taken int) {
-	start, limit := len(b), int(min(blockBytes, s.segmentBytes))
+func (w *blockWriter) appendEntries(b []byte, at place, h header, entries []Entry, padding int) (_ []byte, taken int) {
+	start := len(b)
 	b = append(b, make([]byte, headerBytes)...)
-	if s.frames {
-		b, taken = appendFramed(b, entries, limit)
+	if w.codes && w.format.Disk() >= format.Current {
+		h.coding = packedCoding
+		b, taken = w.packer.appendPayload(b, at, entries, w.bytesMax)
+	} else if w.codes {
+		h.coding = framedCoding
+		b, taken = appendFramed(b, entries, w.bytesMax)
 	}
-	if h.framed = taken > 0; h.framed && taken == len(entries) {
+	if taken == 0 {
+		for h.coding = plainCoding; taken < len(entries) && len(b)-start < w.bytesMax; taken++ {
+			b = appendEntry(b, entries[taken])
+		}
+	} else if taken == len(entries) && taken >= paddedEntriesMin {
 		b = pad(b, at.offset+int64(len(b)-start)+1, padding)
-	}
-	for ; !h.framed && taken < len(entries) && len(b)-start < limit; taken++ {
-		b = appendEntry(b, entries[taken])
 	}
 	h.entries = taken
 	return finishBlock(b, start, at, h), taken
+}
+
+// pad lengthens a coded payload, whose block would end at some offset, to the end of that page if it is within reach.
+// The padding is not zeros, which would make a damaged block look torn.
+func pad(b []byte, end int64, reach int) []byte {
+	n := int(-end & (pageBytes - 1))
+	if n > min(reach, paddingMax) {
+		return b
+	}
+	b = append(b, make([]byte, n)...)
+	for padding := b[len(b)-n:]; len(padding) > 0; padding = padding[1:] {
+		padding[0] = endMark
+	}
+	return b
 }

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 )
 
@@ -29,6 +30,13 @@ func TestABlockOfManyEntriesIsCompressedAndReadsBackAfterAPowerCut(t *testing.T)
 	if read := counters(t, open(t, options(files.Crash(0, 0), 8<<20)).From(1))[other]; len(read) != edits {
 		t.Errorf("it read %d edits of %d", len(read), edits)
 	}
+}
+
+var formats = []int{format.Previous, format.Current}
+
+// writerOf returns the window's, at a disk number.
+func writerOf(disk int) *blockWriter {
+	return &blockWriter{bytesMax: blockBytes, codes: true, format: format.At(disk)}
 }
 
 // run returns an origin's first entries.
@@ -58,48 +66,58 @@ func TestAnyEntriesComeOutOfTheirBlocksAsTheyWentIn(t *testing.T) {
 		return e
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		s := &stream{frames: true, segmentBytes: segmentBytesMax}
+		s, file := writerOf(rapid.SampledFrom(formats).Draw(t, "disk number")), new(scanner)
 		at := place{offset: rapid.Int64Range(0, pageBytes).Draw(t, "offset")}
 		for rest := rapid.SliceOfN(anyEntry, 20, 200).Draw(t, "entries"); len(rest) > 0; {
 			block, taken := s.appendEntries(nil, at, header{first: 1}, rest, paddingMax)
 			h, _ := parseHeader(block, at)
 			payload, _ := h.payload(block)
-			got, ok := parseEntries(h, payload)
+			got, ok := file.parseEntries(h, at.offset, payload)
 			if !ok || !slices.EqualFunc(got, rest[:taken], func(a, b Entry) bool {
 				return bytes.Equal(a.Batch, b.Batch) && bytes.Equal(a.Note, b.Note) && a.twin == b.twin && a.First == b.First && a.Edits == b.Edits
 			}) {
 				t.Fatalf("%v came out as %v", rest[:taken], got)
 			}
-			rest = rest[taken:]
+			rest, at.offset = rest[taken:], at.offset+int64(len(block))
 		}
 	})
 }
 
-func TestAFramedPayloadThatIsCutOrMiscountedIsDamage(t *testing.T) {
+func TestACodedPayloadThatIsCutOrMiscountedIsDamage(t *testing.T) {
 	entries := run(own, framedEntriesMin)
 	entries[3].Note = []byte("a note")
-	sound, count := appendFramed(nil, entries, blockBytes)
-	for length := range len(sound) + 1 {
-		for _, n := range []int{count - 1, count, count + 1} {
-			if _, ok := parseEntries(header{entries: n, framed: true}, sound[:length]); ok != (length == len(sound) && n == count) {
-				t.Fatalf("%d of %d bytes are read as %d of %d entries: %t", length, len(sound), n, count, ok)
+	for _, disk := range formats {
+		block, count := writerOf(disk).appendEntries(nil, place{}, header{}, entries, 0)
+		h, _ := parseHeader(block, place{})
+		sound, _ := h.payload(block)
+		for length := range len(sound) + 1 {
+			for _, h.entries = range []int{count - 1, count, count + 1} {
+				got, ok := new(scanner).parseEntries(h, 0, sound[:length])
+				// A packed payload has no length of its own, so one that is cut between entries is a shorter one.
+				shorter := h.coding == packedCoding && length < len(sound) && len(got) == count-1 &&
+					bytes.Equal(got[count-2].Batch, entries[count-2].Batch)
+				if read := ok && len(got) > 0; read != (length == len(sound) && h.entries == count) && !shorter {
+					t.Fatalf("%d of %d bytes are read as %d of %d entries: %t", length, len(sound), h.entries, count, ok)
+				}
 			}
 		}
 	}
 }
 
 func TestALargeWriteEndsWithItsPageAndDamageThereIsNotTakenForATear(t *testing.T) {
-	s, padded := &stream{frames: true, segmentBytes: segmentBytesMax}, 0
-	for offset := range int64(pageBytes) {
-		block, _ := s.appendEntries(nil, place{offset: offset}, header{}, run(other, framedEntriesMin), paddingMax)
-		if (offset+int64(len(block)))%pageBytes == 0 {
-			padded++
+	for _, disk := range formats {
+		entries, padded := run(other, paddedEntriesMin), 0
+		for offset := range int64(pageBytes) {
+			block, _ := writerOf(disk).appendEntries(nil, place{offset: offset}, header{}, entries, paddingMax)
+			if (offset+int64(len(block)))%pageBytes == 0 {
+				padded++
+			}
+			if bytes.Contains(block, make([]byte, sectorBytes)) {
+				t.Fatal("a block has a sector of zeros")
+			}
 		}
-		if bytes.Contains(block, make([]byte, sectorBytes)) {
-			t.Fatal("a block has a sector of zeros")
+		if padded != paddingMax+1 {
+			t.Errorf("it was padded at %d offsets of %d", padded, pageBytes)
 		}
-	}
-	if padded != paddingMax+1 {
-		t.Errorf("it was padded at %d offsets of %d", padded, pageBytes)
 	}
 }

@@ -14,13 +14,11 @@ import (
 //	extra     the entry's number in the block from 1, whether it is a hole, its twin, its note
 //
 // An entry has an extra only if it needs one. See journal/frames-in-the-log.md.
-const (
-	// framedEntriesMin is the fewest that gain enough from each other.
-	framedEntriesMin = 8
-	// pageBytes is what a sync writes at least. A block may be padded to the end of its page, so that the next sync
-	// need not write that page again. That is allowed paddingPerEntry for each entry in the write, which Reserve has covered.
-	pageBytes, paddingMax, paddingPerEntry = 4 << 10, 3 << 10, entryBytes / 4
-)
+//
+// Such blocks are written only until the disk number is 4.
+
+// framedEntriesMin is the fewest that gain enough from each other.
+const framedEntriesMin = 8
 
 var (
 	encoders = sync.Pool{New: func() any { return &frame.Encoder{Short: true} }}
@@ -61,20 +59,6 @@ func appendFramed(b []byte, entries []Entry, limit int) (_ []byte, taken int) {
 		return b[:start], 0
 	}
 	return b, taken
-}
-
-// pad lengthens a framed payload, whose block would end at some offset, to the end of that page if it is within reach.
-// The padding is not zeros, which would make a damaged block look torn.
-func pad(b []byte, end int64, reach int) []byte {
-	n := int(-end & (pageBytes - 1))
-	if n > min(reach, paddingMax) {
-		return b
-	}
-	b = append(b, make([]byte, n)...)
-	for padding := b[len(b)-n:]; len(padding) > 0; padding = padding[1:] {
-		padding[0] = endMark
-	}
-	return b
 }
 
 // parseFramed returns the batches, notes and twins of a payload that should have so many entries.

@@ -118,6 +118,10 @@ func (s *stream) lowest(o causal.Origin) uint64 {
 	return unknown
 }
 
+// searchedMax bounds the entries in memory that are searched for one origin's dot. Beyond that it is cheaper to
+// begin at the start of its segment, since one scan from there serves every origin.
+const searchedMax = 16 << 10
+
 // locate returns a spot that is at or before the entry of a dot, and after every earlier segment's.
 // For a dot that has yet to come, that is the end of the log.
 func (l *Log) locate(d causal.Dot) (_ spot, held bool) {
@@ -133,12 +137,14 @@ func (l *Log) locate(d causal.Dot) (_ spot, held bool) {
 	}
 	// Memory has every entry that no segment had when its chunks were copied.
 	first, next, inWindow := l.window.locate(d, 0)
-	if !inWindow || next > recent.first() {
-		if position, found := recent.locate(d, o.position); found {
-			return spot(position), true
-		}
-	}
+	from, to := uint64(0), o.position
 	if inWindow {
+		to = min(to, next-1)
+		from = max(first, to-min(to, searchedMax))
+	}
+	if position, found := recent.locate(d, from, to); found {
+		return spot(position), true
+	} else if inWindow {
 		return spot(first), true
 	}
 	first, _, held = l.own.locate(d, 0)

@@ -203,7 +203,8 @@ func newLog(opts Options) *Log {
 	}
 	l.window, l.own = newStream(windowDir), newStream(ownDir)
 	l.window.other, l.own.other = l.own, l.window
-	l.window.frames = true // the own stream seldom has several entries in a block
+	l.own.writer = blockWriter{bytesMax: int(min(blockBytes, l.own.segmentBytes))} // plain, so each block stands alone
+	l.window.writer = blockWriter{bytesMax: l.own.writer.bytesMax, codes: true, format: opts.Format}
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
 	l.keepAfter.Store(math.MaxUint64)
 	return l

@@ -61,6 +61,9 @@ func entry(origin causal.Origin, counter uint64) Entry {
 	return Entry{First: b.First, Edits: 1, Batch: b.Append(nil)}
 }
 
+// valueOf returns the value of such an edit, which every coding of a block keeps as it is.
+func valueOf(e Entry) []byte { return e.Batch[len(e.Batch)-200+5:] }
+
 // add makes an origin's edits from first to last durable, one by one.
 func add(t testing.TB, l *Log, origin causal.Origin, first, last uint64) {
 	t.Helper()

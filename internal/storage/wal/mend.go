@@ -45,13 +45,13 @@ func (s *stream) mended(seg *segment) (map[uint64]Entry, error) {
 			file.skipToMagic()
 			continue
 		}
-		block := file.bytes(file.offset, h.size())
+		offset, block := file.offset, file.bytes(file.offset, h.size())
 		file.offset += int64(h.size())
 		if _, whole := h.payload(block); whole && intact || len(block) < h.size() || h.entries == 0 {
 			continue
 		}
 		if payload := bytes.Clone(block[headerBytes : len(block)-1]); mendPayload(payload, h.crc) {
-			if entries, ok := parseEntries(h, payload); ok {
+			if entries, ok := file.parseEntries(h, offset, payload); ok {
 				for _, e := range entries {
 					found[e.Position] = e
 				}

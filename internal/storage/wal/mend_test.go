@@ -16,18 +16,16 @@ func TestOneFlippedBitInEachCopyOfABlockCostsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		whole := killed(t, own, 1<<20, edits)
 		paths := []string{segmentPaths(t, whole)[0], pathsOf(t, whole, ownDir)[0]}
-		first, err := disk.ReadFile(whole, paths[0])
-		must(t, err)
 		// Each block is hit from its header to its batch's end.
-		before := bytes.Index(first, entry(own, 1).Batch)
 		for counter := uint64(1); counter <= edits; counter++ {
-			batch := entry(own, counter).Batch
-			for offset := -before; offset < len(batch); offset += 3 {
+			value := valueOf(entry(own, counter))
+			for offset := 0; offset < headerBytes+len(entry(own, counter).Batch); offset += 3 {
 				files := whole.Crash(0, 0)
 				for _, path := range paths {
 					data, err := disk.ReadFile(files, path)
 					must(t, err)
-					disktest.Flip(t, files, path, bytes.Index(data, batch)+offset)
+					end := bytes.Index(data, value) + len(value)
+					disktest.Flip(t, files, path, min(bytes.LastIndex(data[:end], []byte(magic))+offset, end-1))
 				}
 				l := open(t, options(files, 1<<20))
 				wantBothCopies(t, l, fmt.Sprint("byte ", offset, " of edit ", counter), edits)

@@ -12,6 +12,7 @@ type reader struct {
 	stream   *stream
 	position uint64 // of the block at at
 	at       place
+	book     placedCodebook
 	// uncached makes it read the disk, or a good copy in memory would hide a bad one there.
 	uncached bool
 }
@@ -47,23 +48,20 @@ func (r *reader) read(position uint64) ([]Entry, error) {
 
 // readFile returns some entries from position on, or else the position at which a segment's file goes on.
 func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resumes uint64, err error) {
-	if r.at.salt != seg.salt || r.position > position {
-		r.at = place{salt: seg.salt}
-	}
-	if r.position != position && !r.uncached {
-		r.at.offset = max(r.at.offset, r.stream.bookmarkBefore(seg.salt, position).offset)
-	}
-	file := scan(r.stream.files, r.stream.path(seg), r.at)
+	file := r.open(seg, position)
 	if r.uncached && r.at.offset == 0 {
 		vfs.Uncache(file.file)
 	}
 	resumes = seg.next
 	for r.position = position; r.position < seg.next; {
 		b, found := file.next(r.position)
-		if !found || b.first > r.position || len(b.entries) == 0 {
-			if found && len(b.entries) > 0 {
-				resumes = min(resumes, b.first)
-			}
+		if !found || b.isIndex() {
+			break
+		} else if b.first > r.position {
+			resumes = min(resumes, b.first)
+			break
+		} else if len(b.entries) == 0 {
+			resumes = min(resumes, b.next())
 			break
 		}
 		if len(entries) == 0 {
@@ -75,7 +73,21 @@ func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resum
 			break
 		}
 	}
+	r.book = file.book
 	return entries, resumes, file.close()
+}
+
+// open returns a scanner of a segment's file, at or before the block that has a position.
+func (r *reader) open(seg *segment, position uint64) *scanner {
+	if r.at.salt != seg.salt || r.position > position {
+		r.at = place{salt: seg.salt}
+	}
+	if r.position != position && !r.uncached {
+		r.at.offset = max(r.at.offset, r.stream.bookmarkBefore(seg.salt, position).offset)
+	}
+	file := scan(r.stream.files, r.stream.path(seg), r.at)
+	file.book = r.book
+	return file
 }
 
 // entries yields those from position first up to but not including next.

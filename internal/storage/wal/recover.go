@@ -30,7 +30,7 @@ func (s *segment) survey(file *scanner, follows uint64, w witness) (v survey) {
 		v.synced = w.offset
 	}
 	var blocks []block
-	for b, found := file.next(0); found && len(b.entries) > 0; b, found = file.next(0) {
+	for b, found := file.next(0); found && !b.isIndex(); b, found = file.next(0) {
 		if s.cut = b.next() > follows; b.first >= follows {
 			break
 		}
@@ -54,7 +54,10 @@ func (s *segment) survey(file *scanner, follows uint64, w witness) (v survey) {
 		if b.first < s.next || tail(b.offset) {
 			return v
 		}
-		skip(b.offset+int64(b.size()), b.first)
+		if skip(b.offset+int64(b.size()), b.first); len(b.entries) == 0 {
+			skip(0, min(b.next(), follows))
+			continue
+		}
 		for _, e := range b.entries[:min(b.next(), follows)-b.first] {
 			s.add(e)
 		}

@@ -353,10 +353,12 @@ func FuzzSegment(f *testing.F) {
 		f.Add(uint8(i), appendEntry(nil, entry(own, 1)), uint8(1))
 		framed, entries := appendFramed(nil, run(own, framedEntriesMin), blockBytes)
 		f.Add(uint8(128+i), framed, uint8(entries))
+		packed, entries := new(blockPacker).appendPayload(nil, place{}, run(own, 3), blockBytes)
+		f.Add(uint8(64+i), packed, uint8(entries))
 	}
 	f.Fuzz(func(t *testing.T, which uint8, raw []byte, entries uint8) {
-		i := int(which%128) % len(paths)
-		h := header{entries: int(entries), first: segments[i].first, framed: which >= 128}
+		i := int(which%64) % len(paths)
+		h := header{entries: int(entries), first: segments[i].first, coding: coding(which/64) << 30}
 		for _, data := range [][]byte{raw, appendBlock(nil, place{salt: segments[i].salt}, h, func(b []byte) []byte { return append(b, raw...) })} {
 			files := whole.Crash(0, 0)
 			must(t, disk.WriteFile(files, paths[i], slices.Clone(data)))

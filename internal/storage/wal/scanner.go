@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -26,6 +27,7 @@ type scanner struct {
 	chunkAt int64
 	// unreadable has the offsets of the sectors for which ones have stood in.
 	unreadable []int64
+	book       placedCodebook
 }
 
 // scan opens a segment's file. The scanner must be closed.
@@ -60,10 +62,34 @@ func (s *scanner) bytes(offset int64, n int) []byte {
 		return nil
 	}
 	if offset < s.chunkAt || end > s.chunkAt+int64(len(s.chunk)) {
-		s.chunk, s.chunkAt = make([]byte, min(int64(max(n, chunkBytes)), s.size-offset)), offset
-		s.fill(s.chunk, offset)
+		s.chunk, s.chunkAt = s.readAt(nil, offset, max(n, chunkBytes)), offset
 	}
 	return s.chunk[offset-s.chunkAt : end-s.chunkAt]
+}
+
+// readAt returns n bytes from offset, or as many as the file has, in room if they fit. It does not read ahead.
+func (s *scanner) readAt(room []byte, offset int64, n int) []byte {
+	n = int(max(0, min(int64(n), s.size-offset)))
+	b := slices.Grow(room[:0], n)[:n]
+	s.fill(b, offset)
+	return b
+}
+
+// skipBlocksBefore moves on to the block that has a position, as far as intact headers lead, and returns its header.
+// The chunk, which it reads into room, then has that block, or begins with it.
+func (s *scanner) skipBlocksBefore(position uint64, room []byte) (h header, ok bool) {
+	for s.chunk = room[:0]; s.err == nil; s.offset += int64(h.size()) {
+		at := int(s.offset - s.chunkAt)
+		h, ok = parseHeader(s.chunk[min(max(at, 0), len(s.chunk)):], s.place)
+		if !ok || at+h.size() > len(s.chunk) && h.next() > position {
+			s.chunk, s.chunkAt = s.readAt(s.chunk, s.offset, chunkBytes), s.offset
+			h, ok = parseHeader(s.chunk, s.place)
+		}
+		if !ok || h.entries == 0 || h.next() > position {
+			break
+		}
+	}
+	return h, ok && s.err == nil
 }
 
 // fill reads p, and puts ones in place of each sector that the disk cannot read.
@@ -95,8 +121,10 @@ type block struct {
 	header
 	offset  int64
 	payload []byte
-	entries []Entry // none in an index
+	entries []Entry // none in an index, or if it is packed and its codebook is lost
 }
+
+func (b *block) isIndex() bool { return b.header.entries == 0 }
 
 // next returns the next intact block that has a position from wanted on, or is an index.
 func (s *scanner) next(wanted uint64) (b block, found bool) {
@@ -111,7 +139,7 @@ func (s *scanner) next(wanted uint64) (b block, found bool) {
 			continue
 		}
 		if b.payload, ok = h.payload(s.bytes(b.offset, h.size())); ok && h.entries > 0 {
-			b.entries, ok = parseEntries(h, b.payload)
+			b.entries, ok = s.parseEntries(h, b.offset, b.payload)
 		}
 		if ok {
 			return b, true

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	Endless = math.MaxUint64
 	// passedMax is how many entries one call to Next passes over, so that its caller can soon give way.
 	passedMax = 16 << 10
+	// After idlePages from memory, a selection gives up the buffers with which it has read files.
+	idlePages = 256
 )
 
 // A Selection reads the log by origin. It has a cursor and some credit for each origin that is wanted, and yields
@@ -42,6 +45,10 @@ type Selection struct {
 	window, own reader
 	searched    uint32 // the salt of the last segment that was found to have something wanted
 	yielded     []Entry
+	// While it reads files, it keeps the last packed page for its memory, and unpacks batches at the end of plain.
+	spent page
+	plain []byte
+	idle  int // pages from memory since the last from a file
 }
 
 // An originCursor is one origin's place in a Selection.
@@ -146,6 +153,7 @@ func (s *Selection) Passed() uint64 {
 
 // Next returns the next entries, and stops once their batches have some bytes. With more set it should be called
 // again at once, even if it has returned none. The slice lasts until then. The batches are shared, and may be kept.
+// After an error the entries still count, the origins that it concerns are among the Gaps, and the others go on.
 func (s *Selection) Next(bytes int) (entries []Entry, more bool, err error) {
 	clear(s.yielded)
 	s.yielded = s.yielded[:0]
@@ -158,7 +166,7 @@ func (s *Selection) Next(bytes int) (entries []Entry, more bool, err error) {
 		if !s.page.has(s.at) {
 			cost, atEnd, err := s.turnPage()
 			if passed += cost; err != nil || atEnd {
-				return s.yielded, false, err
+				return s.yielded, !atEnd, err
 			} else if !s.page.has(s.at) {
 				continue
 			}
@@ -241,15 +249,28 @@ func (s *Selection) scan(bytes int, synced uint64) int {
 		case position > synced && origin.Member() == s.log.opts.Member:
 			c.scanning, c.from, c.awaitsSync = false, p.first+spot(i), position
 			s.noteUnsynced(position)
+		case !s.yield(i):
+			s.stopAtGap(c)
 		default:
-			s.yielded = append(s.yielded, p.entries[i])
-			bytes -= len(p.entries[i].Batch)
+			bytes -= len(s.yielded[len(s.yielded)-1].Batch)
 			c.given, c.from, c.scanning = last, p.first+spot(i+1), last < c.until
 		}
 		s.replan = s.replan || !c.scanning
 	}
 	s.at = p.first + spot(i)
 	return bytes
+}
+
+// yield adds an entry of the page to the result, unless it is malformed.
+// Its caller's coding of the batch would wait for memory, so it prefetches the start of that.
+func (s *Selection) yield(i int) bool {
+	const prefetchBytes = 256 // past which the processor sees for itself what comes next
+	e, ok := s.page.entry(i, &s.plain)
+	if ok {
+		prefetch.All(e.Batch[:min(len(e.Batch), prefetchBytes)])
+		s.yielded = append(s.yielded, e)
+	}
+	return ok
 }
 
 // adopt wants an origin that has no cursor, if its member is followed.
@@ -271,18 +292,24 @@ func (s *Selection) turnPage() (cost int, atEnd bool, err error) {
 		if s.page, atEnd = p, len(p.origins) == 0; atEnd && s.sawDamage {
 			s.stopAtLostEnds()
 		}
+		if s.idle++; s.idle == idlePages {
+			s.spent, s.plain, s.window.book = page{}, nil, placedCodebook{}
+		}
 		return 0, atEnd, nil
 	} else if next := s.log.window.skip(uint64(s.at), s.wantsFrom); next > uint64(s.at) {
 		s.at, s.unseen = spot(next), max(s.unseen, spot(next))
 		return skipCost, false, nil
 	} else {
-		var entries []Entry
-		entries, err = s.window.read(uint64(s.at))
-		s.page = pageOf(s.at, entries)
+		s.page, err = s.window.readPage(uint64(s.at), s.spent)
+		if s.idle = 0; s.page.book != nil {
+			s.spent = s.page
+		}
 	}
 	if errors.Is(err, ErrDropped) {
 		s.relocate()
 		return readCost, false, nil
+	} else if err != nil {
+		s.stopAtUnreadable()
 	}
 	s.sawDamage = s.sawDamage || s.page.damaged
 	return readCost, false, err
@@ -328,6 +355,25 @@ func (s *Selection) relocate() {
 		}
 	}
 	s.unseen, s.replan = max(s.unseen, spot(s.log.window.first())), true
+}
+
+// stopAtUnreadable follows a failure to read the scan's spot. It stops the origins that were to be read from files,
+// and gives up the search for new ones there, so that those in memory can go on.
+func (s *Selection) stopAtUnreadable() {
+	s.log.mu.Lock()
+	inMemory := spot(min(s.log.tail.first(), s.log.head+1))
+	s.log.mu.Unlock()
+	for i := range s.cursors {
+		c := &s.cursors[i]
+		if !c.scanning || c.from > s.at {
+			continue
+		}
+		from, held := s.log.locate(c.next())
+		if c.from = from; !held || from < inMemory {
+			s.stopAtGap(c)
+		}
+	}
+	s.page, s.unseen, s.replan = page{}, max(s.unseen, inMemory), true
 }
 
 // stopAtLostEnds stops each origin whose last edits the scan has passed without finding, since no later one shows that gap.

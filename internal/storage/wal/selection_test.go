@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/disk/disktest"
 )
 
@@ -151,7 +152,8 @@ func (m *selectionModel) steps() map[string]func(*rapid.T) {
 	}
 	return map[string]func(*rapid.T){
 		"append": appendSome, "append more": appendSome, "read": m.read, "read again": m.read,
-		"sync": func(*rapid.T) { m.sync() },
+		"raise the disk number": func(*rapid.T) { must(m.t, m.opts.Format.Raise()) },
+		"sync":                  func(*rapid.T) { m.sync() },
 		"state delta": func(t *rapid.T) {
 			m.clock[anyOrigin.Draw(t, "origin")] += 3
 			m.append(Entry{})
@@ -205,6 +207,7 @@ func TestASelectionYieldsWhatAListOfEveryEntryWould(t *testing.T) {
 			m := &selectionModel{t: rapidTB{t, rt}, files: disktest.New(), clock: causal.Clock{}}
 			m.opts = options(m.files, rapid.SampledFrom([]int64{96 << 10, 8 << 20}).Draw(rt, "limit"))
 			m.opts.Memory = rapid.SampledFrom([]int64{0, 10 << 10, 1 << 20}).Draw(rt, "memory")
+			m.opts.Format = format.At(rapid.SampledFrom(formats).Draw(rt, "disk number"))
 			m.open()
 			steps := m.steps()
 			for range 80 {

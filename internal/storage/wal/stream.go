@@ -20,8 +20,8 @@ type stream struct {
 	files        vfs.FS
 	dir          string
 	segmentBytes int64
-	frames       bool    // its blocks may be framed
-	other        *stream // which has the twins of its own entries
+	writer       blockWriter // of the last segment
+	other        *stream     // which has the twins of its own entries
 	onDamage     func(lost bool)
 	// shortBy brings the first roll forward, and so all later ones. Every member
 	// logs the same edits, so all would otherwise make and drop files at the same moments.
@@ -146,7 +146,7 @@ func (s *stream) append(entries []Entry) error {
 		room := min(chunkBytes, full-last.bytes)
 		for s.blocks = s.blocks[:0]; n == 0 || n < len(entries) && int64(len(s.blocks)) < room; {
 			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{first: last.next + uint64(n), synced: s.synced}
-			blocks, taken := s.appendEntries(s.blocks, at, h, entries[n:], padding)
+			blocks, taken := s.writer.appendEntries(s.blocks, at, h, entries[n:], padding)
 			s.blocks, n = blocks, n+taken
 		}
 		if err := s.write(s.blocks, entries[:n]); err != nil {

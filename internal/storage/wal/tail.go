@@ -78,16 +78,19 @@ func (t *tail) allFrom(position uint64) []Entry {
 	return slices.Concat(parts...)
 }
 
-// locate returns the position of the entry that has a dot. That origin has none after position last.
-func (t *tail) locate(d causal.Dot, last uint64) (position uint64, found bool) {
+// locate returns the position of the entry that has a dot. It searches back from one position to about another.
+func (t *tail) locate(d causal.Dot, from, to uint64) (position uint64, found bool) {
 	for _, c := range slices.Backward(t.chunks) {
-		if c.first() > last {
+		if c.first() > to {
 			continue
 		}
-		for i := min(len(c.origins)-1, int(last-c.first())); i >= 0; i-- {
+		for i := int(min(uint64(len(c.origins)-1), to-c.first())); i >= 0; i-- {
 			if c.origins[i] == d.Origin && c.entries[i].First.Counter <= d.Counter {
 				return c.entries[i].Position, d.Counter <= c.entries[i].Last().Counter
 			}
+		}
+		if c.first() <= from {
+			break
 		}
 	}
 	return 0, false

@@ -145,6 +145,7 @@ func (s *stream) rewrite(old segment) error {
 func (s *stream) copyInto(w io.Writer, seg *segment) error {
 	var run []Entry
 	var runBytes int64
+	writer := blockWriter{bytesMax: s.writer.bytesMax, codes: s.writer.codes, format: s.writer.format}
 	write := func(b []byte) error {
 		seg.bytes += int64(len(b))
 		_, err := w.Write(b)
@@ -154,7 +155,7 @@ func (s *stream) copyInto(w io.Writer, seg *segment) error {
 		var blocks []byte
 		for taken := 0; len(run) > 0; run = run[taken:] {
 			at := place{seg.salt, seg.bytes + int64(len(blocks))}
-			blocks, taken = s.appendEntries(blocks, at, header{first: run[0].Position}, run, 0)
+			blocks, taken = writer.appendEntries(blocks, at, header{first: run[0].Position}, run, 0)
 		}
 		runBytes = 0
 		return write(blocks)

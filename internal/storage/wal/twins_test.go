@@ -25,7 +25,7 @@ func flipEntry(t *testing.T, files *disktest.Disk, stream string, origin causal.
 	for _, path := range pathsOf(t, files, stream) {
 		data, err := disk.ReadFile(files, path)
 		must(t, err)
-		if at := bytes.Index(data, entry(origin, counter).Batch); at >= 0 {
+		if at := bytes.Index(data, valueOf(entry(origin, counter))); at >= 0 {
 			f, err := files.OpenReadWrite(path) // in place, since the log may have it open
 			must(t, err)
 			_, err = f.WriteAt([]byte{^data[at+50]}, int64(at+50))

@@ -1,0 +1,166 @@
+package packed
+
+import (
+	"bytes"
+	"math/bits"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+)
+
+// A Packer packs batches with one codebook, and learns from them what the next should list. Use NewPacker.
+type Packer struct {
+	book                                       *Codebook
+	origins                                    list[causal.Origin]
+	authors, needs, extras, prefixes, patterns list[string]
+	// latest has each listed origin's last counter, missed that of the others, and time is the last batch's.
+	latest []uint64
+	missed map[causal.Origin]uint64
+	time   int64
+}
+
+// NewPacker returns one that begins with a codebook, which may be the zero one.
+func NewPacker(book *Codebook) *Packer {
+	p := new(Packer)
+	p.origins.itemsMax, p.authors.itemsMax, p.patterns.itemsMax = originsMax, authorsMax, patternsMax
+	p.needs.itemsMax, p.extras.itemsMax, p.prefixes.itemsMax = fewMax, fewMax, fewMax
+	p.use(book, false)
+	return p
+}
+
+// Codebook returns the one that Pack uses now.
+func (p *Packer) Codebook() *Codebook { return p.book }
+
+// A plainReader reads a plain batch, and finds whether Unpack would write its numbers in as many bytes.
+type plainReader struct {
+	codec.Reader
+	padded bool
+}
+
+func (r *plainReader) number() uint64 {
+	left := len(r.Rest())
+	n := r.Uint()
+	r.padded = r.padded || left-len(r.Rest()) != (bits.Len64(n|1)+6)/7
+	return n
+}
+
+func (r *plainReader) bytes() []byte { return r.Take(r.number()) }
+
+func (r *plainReader) dot() causal.Dot {
+	return causal.Dot{Origin: causal.Origin(r.Fixed()), Counter: r.number()}
+}
+
+// Pack appends a plain batch's packed form to b, and returns the hash that the batch follows.
+// It fails only if causal.BatchSpan does. A batch that is malformed after that comes back as it was.
+func (p *Packer) Pack(b, plain []byte) (_ []byte, follows causal.Hash, err error) {
+	r := plainReader{Reader: *codec.NewReader(plain)}
+	first, time, follows, needs := r.dot(), int64(r.number()), causal.ReadHash(&r.Reader), r.Rest()
+	causal.ReadOptionalDot(&r.Reader)
+	needs = needs[:len(needs)-len(r.Rest())]
+	author, edits := r.bytes(), r.Fitting(r.number(), 1)
+	if edits == 0 || !first.Valid() || len(author) > causal.AuthorBytesMax {
+		return b, 0, codec.ErrMalformed
+	}
+	b = p.appendDot(b, first, 0, 0)
+	p.noteLatest(first, time)
+
+	authorNumber, needsNumber := numberOfText(&p.authors, author), numberOfText(&p.needs, needs)
+	flagsAt := len(b)
+	b = codec.AppendInt(appendFlags(b, authorNumber<<authorShift|needsNumber<<needsShift, edits), time-p.book.time)
+	if authorNumber == 0 {
+		b = codec.AppendBytes(b, author)
+	}
+	if needsNumber == 0 {
+		b = codec.AppendBytes(b, needs)
+	}
+	for left := edits; left > 0 && !r.Failed(); left-- {
+		b = p.packEdit(b, &r, left == 1)
+	}
+	if r.padded || r.Done() != nil {
+		b = append(appendFlags(b[:flagsAt], batchVerbatim, edits), plain...)
+	}
+	return b, follows, nil
+}
+
+func appendFlags(b []byte, flags, edits int) []byte {
+	if edits == 1 {
+		return codec.AppendUint(b, flags)
+	}
+	return codec.AppendUint(codec.AppendUint(b, flags|batchSeveral), edits)
+}
+
+// appendDot appends a dot, with some flags under its origin's number.
+func (p *Packer) appendDot(b []byte, d causal.Dot, flags, flagBits int) []byte {
+	number := int(p.origins.numbers[d.Origin])
+	if b = codec.AppendUint(b, number<<flagBits|flags); number == 0 {
+		p.missOrigin(d)
+		return codec.AppendInt(appendSpelt(b, d.Origin), int64(d.Counter))
+	}
+	p.origins.hit(number)
+	return codec.AppendInt(b, int64(d.Counter-p.book.origins[number-1].Counter))
+}
+
+func (p *Packer) packEdit(b []byte, r *plainReader, last bool) []byte {
+	awaited := r.Fitting(r.number(), 1)
+	awaits := *r
+	for range awaited {
+		r.dot()
+		effect := causal.Effect(r.Narrow(1))
+		if readDetail(&r.Reader, effect); effect >= 1<<causal.EffectBits {
+			r.Fail()
+		}
+	}
+	extras, key, value := causal.SkipExtras(&r.Reader), r.bytes(), r.bytes()
+	if r.Failed() {
+		return b
+	}
+	flags := awaited << awaitsShift
+	if len(extras) <= extrasBytesMax {
+		flags |= numberOfText(&p.extras, extras)
+	}
+	if len(value) >= prefixBytes && value[0] == prefixTag {
+		if number := numberOfText(&p.prefixes, value[:prefixBytes]); number > 0 {
+			flags, value = flags|number<<prefixShift, value[len(p.book.prefixes[number-1]):]
+		}
+	}
+	b = p.appendKey(codec.AppendUint(b, flags), key)
+	for range awaited {
+		d, effect := causal.Dot{Origin: causal.Origin(awaits.Fixed()), Counter: awaits.Uint()}, awaits.Narrow(1)
+		b = p.appendDot(b, d, int(effect), causal.EffectBits)
+		b = append(b, readDetail(&awaits.Reader, causal.Effect(effect))...)
+	}
+	if flags&fewMax == 0 {
+		b = codec.AppendBytes(b, extras)
+	}
+	if last {
+		return append(b, value...)
+	}
+	return codec.AppendBytes(b, value)
+}
+
+// appendKey tries the patterns of the whole key, of all up to its last slash, and of all up to its first.
+func (p *Packer) appendKey(b, key []byte) []byte {
+	var room [patternBytesMax]byte
+	text := textOf(&room, key)
+	number := numberOfText(&p.patterns, text)
+	if number == 0 {
+		if last := bytes.LastIndexByte(text, '/'); last >= 0 && last+1 < len(text) {
+			text = text[:last+1]
+			number = numberOfText(&p.patterns, text)
+		}
+	}
+	if number == 0 {
+		if first := bytes.IndexByte(text, '/'); first >= 0 && first+1 < len(text) {
+			text = text[:first+1]
+			number = numberOfText(&p.patterns, text)
+		}
+	}
+	switch {
+	case number == 0:
+		return codec.AppendBytes(append(b, 1), key)
+	case len(text) == len(key):
+		return p.book.patterns[number-1].appendDigits(codec.AppendUint(b, number<<1), key)
+	}
+	b = p.book.patterns[number-1].appendDigits(codec.AppendUint(b, number<<1|1), key)
+	return codec.AppendBytes(b, key[len(text):])
+}

@@ -1,0 +1,196 @@
+package wal
+
+import (
+	"bytes"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/packed"
+)
+
+// From disk number 4 on, the window's blocks hold packed batches. Each entry has its length, so a reader by origin
+// passes over it without unpacking it.
+//
+//	payload  two distances, [codebook], entries, padding
+//	entry    twice the length of its batch, plus 1 if a twin and a note follow; [twin, note]; batch
+//	batch    the hash that it follows, and its packed form. A hole has none
+//
+// The distances are back to the blocks, in the same file, that have copies of the codebook. If the first is zero,
+// this block has one. A codebook's first two blocks have it, so that a bad bit still costs only its own block. So does
+// the first that is blockBytes further on, since a bad page could take both. See journal/packed-batches.md.
+const (
+	followsBytes = 7
+	// A codebook is extended once that would have saved wasteFactor times its size, and wasteBytesMin more.
+	wasteFactor, wasteBytesMin = 2, 256
+)
+
+// A blockPacker makes the packed blocks of one file after another. The zero value is ready.
+type blockPacker struct {
+	packer   *packed.Packer
+	salt     uint32
+	book     []byte  // the packer's codebook, encoded
+	copiesAt []int64 // the offsets of the first and the latest block in this file that have it
+	batch    []byte  // the one in hand
+}
+
+// appendHead begins the payload of a block that belongs at some place.
+func (w *blockPacker) appendHead(b []byte, at place) []byte {
+	switch {
+	case w.packer == nil:
+		w.packer = packed.NewPacker(new(packed.Codebook))
+		w.copiesAt = nil
+	case at.salt != w.salt:
+		w.packer.Renew()
+		w.copiesAt = nil
+	case w.packer.Wasted() > wasteFactor*len(w.book)+wasteBytesMin:
+		w.packer.Extend()
+		w.copiesAt = nil
+	}
+	if w.salt = at.salt; w.copiesAt == nil {
+		w.book = w.packer.Codebook().Append(w.book[:0])
+	}
+	if w.owesCopy(at.offset) {
+		w.copiesAt = append(w.copiesAt[:min(len(w.copiesAt), 1)], at.offset)
+		return codec.AppendBytes(append(b, 0, 0), w.book)
+	}
+	return codec.AppendUint(codec.AppendUint(b, at.offset-w.copiesAt[0]), at.offset-w.copiesAt[1])
+}
+
+// owesCopy reports whether the block at an offset must have the codebook.
+func (w *blockPacker) owesCopy(offset int64) bool {
+	if len(w.copiesAt) < 2 || w.packer.Codebook().Empty() {
+		return true
+	}
+	far := w.copiesAt[0] + int64(len(w.book)) + blockBytes
+	return w.copiesAt[1] < far && far <= offset
+}
+
+// appendPayload appends one of about limit bytes at most, beside its codebook, and returns how many entries it has.
+// It appends nothing if the first has no sound header, as a spool's batch may not.
+func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit int) (_ []byte, taken int) {
+	if _, _, err := causal.BatchSpan(entries[0].Batch); err != nil && len(entries[0].Batch) > 0 {
+		return b, 0
+	}
+	b = w.appendHead(b, at)
+	for limit += len(b); taken < len(entries) && len(b) < limit; taken++ {
+		e, batch := &entries[taken], w.batch[:0]
+		if len(e.Batch) > 0 {
+			var follows causal.Hash
+			var err error
+			if batch, follows, err = w.packer.Pack(append(batch, make([]byte, followsBytes)...), e.Batch); err != nil {
+				break
+			}
+			follows.Append(batch[:0])
+		}
+		if e.twin == 0 && len(e.Note) == 0 {
+			b = codec.AppendUint(b, len(batch)<<1)
+		} else {
+			b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, len(batch)<<1|1), e.twin), e.Note)
+		}
+		if b = append(b, batch...); cap(batch) <= chunkBytes {
+			w.batch = batch
+		}
+	}
+	return b, taken
+}
+
+// A placedCodebook is the last that a scanner has read, and the block that it was in.
+type placedCodebook struct {
+	place
+	*packed.Codebook
+}
+
+// codebook returns that of a packed block and the rest of the block's payload, or nil if no copy can be read.
+func (s *scanner) codebook(offset int64, payload []byte) (_ *packed.Codebook, rest []byte) {
+	r := codec.NewReader(payload)
+	distances := [...]uint64{r.Uint(), r.Uint()}
+	if distances[0] == 0 {
+		book, err := packed.ParseCodebook(r.Bytes())
+		if err != nil || r.Failed() {
+			return nil, nil
+		}
+		s.book = placedCodebook{place{s.salt, offset}, book}
+		return book, r.Rest()
+	}
+	for _, distance := range distances {
+		if s.book.Codebook != nil && s.book.place == (place{s.salt, offset - int64(distance)}) {
+			return s.book.Codebook, r.Rest()
+		}
+	}
+	for _, distance := range distances {
+		if distance > 0 && distance <= uint64(offset) && s.readCodebook(offset-int64(distance)) {
+			return s.book.Codebook, r.Rest()
+		}
+	}
+	return nil, nil
+}
+
+// readCodebook sets s.book to the copy that the block at an offset has, if that is intact.
+func (s *scanner) readCodebook(offset int64) bool {
+	h, ok := parseHeader(s.readAt(nil, offset, headerBytes), place{s.salt, offset})
+	if !ok || h.coding != packedCoding {
+		return false
+	}
+	payload, ok := h.payload(s.readAt(nil, offset, h.size()))
+	if !ok || !bytes.HasPrefix(payload, []byte{0}) {
+		return false
+	}
+	book, _ := s.codebook(offset, payload)
+	return book != nil
+}
+
+// A packedEntry is one of a packed block's, as it is stored.
+type packedEntry struct {
+	twin        uint64
+	note, batch []byte
+}
+
+func readPackedEntry(r *codec.Reader) (e packedEntry) {
+	sized := r.Uint()
+	if sized&1 != 0 {
+		e.twin, e.note = r.Uint(), r.Bytes()
+	}
+	if e.batch = r.Take(sized >> 1); len(e.batch) > 0 && len(e.batch) <= followsBytes {
+		r.Fail()
+		e.batch = nil
+	}
+	return e
+}
+
+// unpack returns the entry, without its position. Its batch is appended to plain, and it keeps nothing of the block.
+func (e packedEntry) unpack(book *packed.Codebook, plain *[]byte) (_ Entry, ok bool) {
+	entry := Entry{twin: e.twin}
+	if len(e.note) > 0 {
+		entry.Note = bytes.Clone(e.note)
+	}
+	if len(e.batch) == 0 {
+		return entry, true
+	}
+	const slabBytes, headroom = 32 << 10, 1 << 10
+	if cap(*plain)-len(*plain) < len(e.batch)+headroom {
+		*plain = make([]byte, 0, max(slabBytes, len(e.batch)+headroom))
+	}
+	r := codec.NewReader(e.batch)
+	follows, room := causal.ReadHash(r), (*plain)[len(*plain):]
+	batch, err := book.Unpack(room, r.Rest(), follows)
+	if err != nil {
+		return Entry{}, false
+	} else if len(batch) <= cap(room) {
+		*plain = (*plain)[:len(*plain)+len(batch)]
+	}
+	entry.Batch = batch[:len(batch):len(batch)]
+	entry.First, entry.Edits, err = book.Span(r.Rest())
+	return entry, err == nil
+}
+
+// parsePacked returns so many entries of what follows a packed payload's codebook.
+func parsePacked(book *packed.Codebook, count int, rest []byte) (entries []Entry, ok bool) {
+	r, plain := codec.NewReader(rest), make([]byte, 0, 3*min(len(rest), 2*blockBytes)+2<<10)
+	entries = make([]Entry, r.Fitting(uint64(count), 1))
+	for i := range entries {
+		if entries[i], ok = readPackedEntry(r).unpack(book, &plain); !ok {
+			return nil, false
+		}
+	}
+	return entries, !r.Failed() && bytes.Count(r.Rest(), []byte{endMark}) == len(r.Rest())
+}
