@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
@@ -183,7 +184,8 @@ func (h *hand) writeAndKill(m *rig.Member) (key string) {
 	cl := h.scripted("probe")
 	rig.Within(5*time.Second, func() bool { // it may only just have been started
 		w := cl.NewRequest()
-		key = fmt.Sprintf("z/lost/%d=", w.Number)
+		// The log packs a key's digits and its folders, and keeps as it is a last part that has no digits.
+		key = "z/lost/=" + strings.Map(func(digit rune) rune { return digit - '0' + 'G' }, fmt.Sprint(w.Number)) + "=lost="
 		w.Put(key)
 		w.MarkFirst() // or a member that was damaged would not make it
 		e, _ := cl.Write(m, w)
@@ -197,6 +199,7 @@ func (h *hand) writeAndKill(m *rig.Member) (key string) {
 // flipInLogs flips so many bits of a key in each log file that has it, and counts those files.
 func flipInLogs(m *rig.Member, key string, bits int) (flipped int) {
 	logs, _ := filepath.Glob(filepath.Join(m.Data(), "log", "*", "*.log"))
+	key = filepath.Base(key)
 	for _, file := range logs {
 		log, _ := os.ReadFile(file)
 		if bits > 1 && filepath.Base(filepath.Dir(file)) == "own" && sharesBlock(log, key) {
