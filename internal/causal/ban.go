@@ -276,7 +276,7 @@ func readPath(r *codec.Reader, before string, shared uint64) string {
 	return before[:shared] + string(rest)
 }
 
-func sharedPrefix(a, b string) (n int) {
+func sharedPrefix[S string | []byte](a, b S) (n int) {
 	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
 	}

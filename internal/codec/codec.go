@@ -59,13 +59,9 @@ func (r *Reader) Uint() uint64 {
 func (r *Reader) longUint() uint64 {
 	rest := r.Rest()
 	if len(rest) >= 8 { // one load, and no branch on the number's length
-		word := binary.LittleEndian.Uint64(rest)
-		if ends := ^word & 0x8080808080808080; ends != 0 {
-			r.at += bits.TrailingZeros64(ends)/8 + 1
-			word &= ends ^ (ends - 1)
-			word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
-			word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
-			return word&0x000000000fffffff | word&0x0fffffff00000000>>4
+		if n, size := ShortUint(binary.LittleEndian.Uint64(rest)); size <= 8 {
+			r.at += size
+			return n
 		}
 	}
 	n, size := binary.Uvarint(rest)
@@ -75,6 +71,15 @@ func (r *Reader) longUint() uint64 {
 	}
 	r.at += size
 	return n
+}
+
+// ShortUint reads what AppendUint wrote at the low end of a word. A size above eight means that it is longer.
+func ShortUint(word uint64) (n uint64, size int) {
+	ends := ^word & 0x8080808080808080
+	word &= ends ^ (ends - 1)
+	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1
+	word = word&0x00003fff00003fff | word&0x3fff00003fff0000>>2
+	return word&0x000000000fffffff | word&0x0fffffff00000000>>4, bits.TrailingZeros64(ends)/8 + 1
 }
 
 // Int reads what AppendInt wrote.

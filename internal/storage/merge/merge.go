@@ -23,7 +23,10 @@ type Operator struct {
 }
 
 // A folding is the memory of one Fold.
-type folding struct{ folded, next causal.Change }
+type folding struct {
+	splicer      causal.Splicer
+	folded, next causal.Change
+}
 
 var foldings = sync.Pool{New: func() any { return new(folding) }}
 
@@ -36,6 +39,15 @@ func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread
 	}
 	f := foldings.Get().(*folding)
 	defer foldings.Put(f)
+	rules := causal.SpliceRules{Stable: m.Stable, GoneMax: m.GoneMax, Whole: whole, Trim: m.Flushed != nil}
+	if spliced, usual := f.splicer.Merge(b, changes, rules); usual {
+		return spliced, nil
+	}
+	return m.foldParsed(b, changes, whole, f)
+}
+
+// foldParsed is Fold for any changes at all.
+func (m Operator) foldParsed(b []byte, changes [][]byte, whole bool, f *folding) (_ []byte, unread error) {
 	folded, next := &f.folded, &f.next
 	folded.Reset()
 	var lists causal.Pile
