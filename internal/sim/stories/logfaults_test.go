@@ -43,12 +43,20 @@ func loseEntryWith(c *sim.Cluster, m *sim.Member, text []byte) {
 // loseMidLog damages every copy of an entry in the middle of the log.
 func loseMidLog(c *sim.Cluster, m *sim.Member) {
 	c.T.Helper()
-	const pastAHeader = 100
 	f := largestSegment(m)
 	data, err := disk.ReadFile(m.Disk.FS(), f.Path)
 	c.Must(err)
 	block := bytes.LastIndex(data[:len(data)/2+4], data[:4])
-	loseEntryWith(c, m, data[block+pastAHeader:][:32])
+	own, err := disk.ReadFile(m.Disk.FS(), m.Disk.Files(logStreams[1])[0].Path)
+	c.Must(err)
+	// The streams code an entry differently, and share only its value and its note.
+	for text := data[block:]; len(text) >= 32; text = text[1:] {
+		if bytes.Count(data, text[:32]) == 1 && bytes.Contains(own, text[:32]) {
+			loseEntryWith(c, m, text[:32])
+			return
+		}
+	}
+	c.T.Fatal("the log has no own entry there")
 }
 
 // A logFault damages the log of a member that is down, and leaves a good copy of each own edit.
