@@ -203,7 +203,10 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Read links on a beat, and share the syncs of saves](work-in-beats.md) | 2027-01-08 | In force |
 | [Keep a save's steps from waiting behind other work](prompt-saves.md) | 2027-01-09 | In force |
 | [Compress the log's blocks, and keep the links' own coding](compress-the-log.md) | 2027-01-08 | Replaced by [frames in the log](frames-in-the-log.md) |
-| [Code the log's blocks as frames, and end large writes on a page](frames-in-the-log.md) | 2027-01-09 | In force |
+| [Code the log's blocks as frames, and end large writes on a page](frames-in-the-log.md) | 2027-01-09 | Replaced by [packed batches](packed-batches.md), but for the padding |
+| [Pack a batch against a codebook, and keep its hash on the plain bytes](packed-batches.md) | 2027-01-10 | In force |
+| [Read the log by origin with one scan, and not with an index](log-by-origin.md) | 2027-01-10 | In force |
+| [Fold changes from bytes to bytes, and leave the unusual to the parsed merge](splice-changes.md) | 2027-01-10 | In force |
 | [Read on a beat from 5,000 edits a second, and send on it](a-beat-for-fewer-edits.md) | 2027-01-09 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |

@@ -1,6 +1,6 @@
 # Code the log's blocks as frames, and end large writes on a page
 
-2027-01-09. In force.
+2027-01-09. Replaced by [packed batches](packed-batches.md) from disk number 4, but for the padding.
 
 **The problem.** An edit wrote 307 to 314 bytes, against a target of 260. In `bench feed` the log's window had 108, its own stream 4, the pages that syncs write again 39, and the store the rest.
 A batch has about 150 bytes. S2 removed what repeats, but could not shorten an origin, a counter or a key's digits.
