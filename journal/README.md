@@ -229,6 +229,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Refuse at once a call that would wait too long](shed-calls.md) | 2027-01-10 | In force |
 | [An import remembers the lines that it has saved](import-progress.md) | 2027-01-10 | In force |
 | [Refuse where Go's `UpdateDoc` guessed, and edit by path](update-without-guesses.md) | 2027-01-10 | In force |
 | [Intersect the concurrent versions of a role, and write a delete as a version](roles.md) | 2027-01-08 | In force |

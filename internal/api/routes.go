@@ -129,6 +129,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // guarded reports whether a request needs a token.
 func guarded(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/v1/") }
 
+var errShed = overloaded.with("more calls are coming than this site can answer")
+
+func (s *server) CountShed() { s.metrics.CountError(string(overloaded)) }
+
 func (c *call) dispatch() error {
 	path := c.r.URL.Path
 	if admission.OverLimit(c.r) {
@@ -138,6 +142,9 @@ func (c *call) dispatch() error {
 			signal.Sleep(c.r.Context(), refusalPause)
 			return overloaded.with("too many connections")
 		}
+	}
+	if admission.Shed(c.r) && !c.operatorRevokes() {
+		return errShed
 	}
 	if !guarded(c.r) && c.r.ContentLength != 0 { // or net/http would read the body first, and keep a stranger's trailers
 		c.w.Header().Set("Connection", "close")

@@ -10,6 +10,11 @@ type FairQueue[T any] struct {
 // Len returns how many items wait.
 func (q *FairQueue[T]) Len() int { return q.length }
 
+// Ahead returns at most how many items would be served before a new one of a client's.
+func (q *FairQueue[T]) Ahead(client string) int {
+	return min(q.length, (len(q.items[client])+1)*len(q.clients))
+}
+
 // Push adds an item of a client's.
 func (q *FairQueue[T]) Push(client string, item T) {
 	if q.items == nil {

@@ -51,6 +51,7 @@ type Scheduler struct {
 
 	mu      sync.Mutex
 	queues  [len(quanta)]FairQueue[chan struct{}]
+	drain   drain // of the queue of calls
 	running bool
 	last    class // that had a round, other than calls
 	// sparseAt is when the next call may start without a turn, smallAt when the last small one began, and restedAt when long calls' rest ends.
@@ -86,8 +87,7 @@ func (s *Scheduler) arrive(small bool) (sparse bool) {
 // startSparse starts as many of the waiting calls as are due by sparseGap. It needs mu.
 func (s *Scheduler) startSparse(now time.Time) {
 	for s.queues[calls].Len() > 0 && s.takeSparse(now) {
-		turn, _ := s.queues[calls].Pop()
-		close(turn)
+		s.giveTurn(calls)
 	}
 }
 
@@ -190,9 +190,17 @@ func (s *Scheduler) serve(c class, quantum time.Duration) {
 func (s *Scheduler) resume(c class) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.giveTurn(c)
+}
+
+// giveTurn is resume with mu held.
+func (s *Scheduler) giveTurn(c class) bool {
 	turn, any := s.queues[c].Pop()
 	if any {
 		close(turn)
+	}
+	if any && c == calls {
+		s.drain.served++
 	}
 	return any
 }

@@ -6,7 +6,6 @@ import (
 	"container/list"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"time"
@@ -40,6 +39,7 @@ type conn struct {
 type call struct {
 	known     bool // it has a good token
 	overLimit bool
+	shed      bool // it is to be refused, and has had no turn
 	counted   bool // among the listener's lobbyCalls
 }
 
@@ -114,8 +114,14 @@ func (c *conn) serve() {
 	for first := true; c.awaitRequest(); first = false {
 		head, err := c.awaitHead(first)
 		authorization, start, end := head.authorization()
-		if c.socket.inHeaders = head == nil; err != nil || head != nil && !c.awaitTurn(authorization) {
+		if c.socket.inHeaders = head == nil; err != nil || head != nil && !c.awaitTurn(authorization, head.isRead()) {
 			break
+		} else if c.call.shed && head.isPlainRead() {
+			if !c.refuseUnparsed(head) {
+				break
+			}
+			c.allow(idleLimit)
+			continue
 		}
 		l := loan{conn: c, headBytes: len(head)}
 		if head != nil && c.call.known {
@@ -167,18 +173,21 @@ func (c *conn) awaitHead(timed bool) (head, error) {
 }
 
 // awaitTurn is called once a request's head has come. It reports whether the request may be answered.
-func (c *conn) awaitTurn(authorization string) (open bool) {
+func (c *conn) awaitTurn(authorization string, isRead bool) (open bool) {
 	l := c.listener
 	client, known := l.server.Handler.Identify(authorization)
-	if !l.begin(c, known, !c.socket.heavy) {
-		return false
-	} else if known {
-		l.server.Scheduler.Begin(client, !c.socket.heavy)
-	} else if !l.leaveLobby(c) {
+	if !l.begin(c, known, !c.socket.heavy) || !known && !l.leaveLobby(c) {
 		return false
 	}
+	shed := false
+	if known {
+		backlog := l.server.Scheduler.Backlog(client)
+		if shed = backlog > writeBacklogMax || isRead && backlog > readBacklogMax; !shed {
+			l.server.Scheduler.Begin(client, !c.socket.heavy)
+		}
+	}
 	c.call, open = l.admit(c)
-	c.call.known = known
+	c.call.known, c.call.shed = known, shed
 	return open
 }
 
@@ -195,9 +204,7 @@ func (c *conn) refuseMissedTurn() {
 	if !c.socket.missedTurn {
 		return
 	}
-	problem := c.listener.server.NoTurn
-	_, err := fmt.Fprintf(c.stream, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n"+
-		"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", len(problem), problem)
+	_, err := c.stream.Write(unavailable(c.listener.server.NoTurn, "Connection: close\r\n"))
 	if err == nil { // a close with unread bytes sends a reset, which can overtake the answer
 		c.socket.CloseWrite()
 		c.allow(quietEnough)

@@ -22,6 +22,8 @@ import (
 // A mirror answers with a request's sender and, at most paths, its body.
 type mirror struct{}
 
+func (mirror) CountShed() {}
+
 func (mirror) Identify(authorization string) (string, bool) { return authorization, true }
 
 func (mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {

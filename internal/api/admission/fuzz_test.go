@@ -26,6 +26,8 @@ func (r recital) Close() error                { r.closed(); return nil }
 // forBearers is a handler that knows one token.
 type forBearers struct{ http.Handler }
 
+func (forBearers) CountShed() {}
+
 func (forBearers) Identify(authorization string) (string, bool) {
 	return "", authorization == "Bearer a"
 }

@@ -34,6 +34,7 @@ type listener struct {
 	largeHeaders chan struct{}
 	lobbyCalls   *Budget // that are being answered
 	workers      *workers
+	shedAnswer   []byte
 	freed        signal.Nudge
 
 	mu            sync.Mutex
@@ -43,7 +44,7 @@ type listener struct {
 
 func newListener(running context.Context, s Server) *listener {
 	return &listener{
-		server: s, running: running, freed: signal.NewNudge(), workers: newWorkers(),
+		server: s, running: running, freed: signal.NewNudge(), workers: newWorkers(), shedAnswer: unavailable(s.Shed, ""),
 		largeHeaders: make(chan struct{}, s.LargeHeaders), lobbyCalls: NewBudget(int64(s.Connections)),
 	}
 }

@@ -36,6 +36,14 @@ type Handler interface {
 	// Identify returns the sender of a request whose Authorization header has a good token. Any other request is a stranger's,
 	// whose connection a newcomer may displace even while it is busy.
 	Identify(authorization string) (client string, known bool)
+	// CountShed is told of each call that is shed without reaching ServeHTTP.
+	CountShed()
+}
+
+// A Scheduler gives calls their turns, as [budget.Scheduler] does.
+type Scheduler interface {
+	Begin(client string, small bool)
+	Backlog(client string) time.Duration
 }
 
 // A Server is an [http.Server] over a bounded number of connections. It does not speak HTTP/2, so that
@@ -43,13 +51,14 @@ type Handler interface {
 // so it is lent each only while a request is answered. See journal/lobby.md.
 type Server struct {
 	Handler         Handler
-	Scheduler       *budget.Scheduler // gives known clients their turns; may be nil
-	TLS             *tls.Config       // nil for plain HTTP
-	PlainOnLoopback bool              // lets a client on this machine choose plain HTTP even so
-	Connections     int               // a quarter as many again are let in only to be refused; see OverLimit
-	Lobby           int               // more connections, which are known clients' and cost little
-	LargeHeaders    int               // requests at once whose headers are beyond the usual size
-	NoTurn          []byte            // the problem document for one more, once it has waited for Stall
+	Scheduler       Scheduler   // gives known clients their turns; may be nil
+	TLS             *tls.Config // nil for plain HTTP
+	PlainOnLoopback bool        // lets a client on this machine choose plain HTTP even so
+	Connections     int         // a quarter as many again are let in only to be refused; see OverLimit
+	Lobby           int         // more connections, which are known clients' and cost little
+	LargeHeaders    int         // requests at once whose headers are beyond the usual size
+	NoTurn          []byte      // the problem document for one more, once it has waited for Stall
+	Shed            []byte      // the problem document for a call that would wait too long; see [Shed]
 	Logger          *slog.Logger
 }
 
@@ -58,6 +67,9 @@ func ConnectionsWithin(descriptors int64) int64 { return descriptors * 4 / 5 }
 
 // Serve serves ln until ctx ends, and closes it. It returns nil after a clean stop.
 func (s Server) Serve(ctx context.Context, ln net.Listener) error {
+	if s.Scheduler == nil {
+		s.Scheduler = (*budget.Scheduler)(nil) // which holds nothing back
+	}
 	running, stop := context.WithCancel(ctx)
 	l := newListener(running, s)
 	defer l.workers.stop()

@@ -44,19 +44,31 @@ type site struct {
 	stopped chan struct{}
 
 	abandoned atomic.Int32 // calls of /patient
+	unparsed  atomic.Int32 // calls that were shed before the handler
+	backlog   atomic.Int64
 }
 
 const largeAnswer = 16 * Piece
+
+func (s *site) CountShed() { s.unparsed.Add(1) }
+
+func (s *site) Begin(string, bool) {}
+
+func (s *site) Backlog(string) time.Duration { return time.Duration(s.backlog.Load()) }
 
 func (s *site) Identify(authorization string) (string, bool) { return "", authorization != "stranger" }
 
 // forStrangers is a handler that knows no client.
 type forStrangers struct{ http.Handler }
 
+func (forStrangers) CountShed() {}
+
 func (forStrangers) Identify(string) (string, bool) { return "", false }
 
 func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
+	case Shed(r):
+		w.WriteHeader(http.StatusServiceUnavailable)
 	case OverLimit(r):
 		w.Header().Set("Connection", "close")
 		w.WriteHeader(http.StatusServiceUnavailable)
@@ -111,7 +123,7 @@ func withLobby(t *testing.T, lobby int, story func(*testing.T, *site)) {
 		s.pipes = &pipes{conns: make(chan net.Conn, 64), closed: make(chan struct{})}
 		go func() {
 			defer close(s.stopped)
-			server := Server{Handler: s, Connections: 4, Lobby: lobby, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
+			server := Server{Handler: s, Scheduler: s, Shed: []byte("{}"), Connections: 4, Lobby: lobby, LargeHeaders: 1, Logger: slog.New(slog.DiscardHandler)}
 			if err := server.Serve(ctx, s.pipes); err != nil {
 				t.Error(err)
 			}

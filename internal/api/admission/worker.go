@@ -144,7 +144,8 @@ func (w *worker) serve(answer http.ResponseWriter, r *http.Request) {
 	if r.ContentLength > 0 && !w.kept {
 		w.left = r.ContentLength
 	}
-	admitted := (r.ContentLength >= 0 || w.keep(c)) && (!w.needsTurn || c.awaitTurn(r.Header.Get("Authorization")))
+	admitted := (r.ContentLength >= 0 || w.keep(c)) &&
+		(!w.needsTurn || c.awaitTurn(r.Header.Get("Authorization"), r.Method == http.MethodGet))
 	if !admitted || c.socket.open.Err() != nil { // it was displaced, or the server is stopping
 		panic(http.ErrAbortHandler)
 	}

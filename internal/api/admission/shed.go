@@ -1,0 +1,64 @@
+package admission
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// A call that would wait longer than this for its turn is refused as it arrives. Otherwise the queue grows until every
+// caller has given up before its turn, and the core works only for those who have left.
+//
+// An edit is a read and then a write. Reads are refused first, since refusing the write would waste its read.
+const (
+	readBacklogMax  = 200 * time.Millisecond
+	writeBacklogMax = 600 * time.Millisecond
+)
+
+// Shed reports whether the request should be refused at once, because of the calls that wait before it.
+// Such a request has had no turn.
+func Shed(r *http.Request) bool {
+	w, ours := workerOf(r)
+	return ours && w.conn.Load().call.shed
+}
+
+// unavailable returns a whole 503 answer, with any further header lines.
+func unavailable(problem []byte, headers string) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\n%sRetry-After: 1\r\n"+
+		"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", headers, len(problem), problem)
+}
+
+// refuseUnparsed answers a request that is to be shed, and is nothing but its head, without net/http. That takes a
+// fraction of the time, which matters when refusals outnumber calls. It reports whether the connection may stay.
+func (c *conn) refuseUnparsed(h head) bool {
+	l := c.listener
+	c.in.Discard(len(h))
+	l.server.Handler.CountShed()
+	_, err := c.stream.Write(l.shedAnswer)
+	c.endCall()
+	c.socket.expectHeaders(true)
+	return l.end(c) && err == nil
+}
+
+func (h head) isRead() bool { return bytes.HasPrefix(h, []byte("GET ")) }
+
+// isPlainRead reports whether a head is surely that of a whole GET whose connection stays open, and whose answer needs
+// no header for a browser. If it is in any doubt, net/http must judge the request.
+func (h head) isPlainRead() bool {
+	request, headers, _ := bytes.Cut(h, []byte("\n"))
+	if !h.isRead() || !bytes.HasSuffix(request, []byte(" HTTP/1.1\r")) {
+		return false
+	}
+	for line := range bytes.Lines(headers) {
+		for _, name := range [...]string{"Content-Length", "Transfer-Encoding", "Expect", "Origin", " ", "\t"} {
+			if hasName(line, name) {
+				return false
+			}
+		}
+		if hasName(line, "Connection") && !bytes.EqualFold(line, []byte("Connection: keep-alive\r\n")) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,34 @@
+# Refuse at once a call that would wait too long
+
+2027-01-10. In force.
+
+## The problem
+
+Offered 1.2 to 4 times its capacity by clients that give up after a second, a member completed no edit at all. [The lobby](lobby.md) holds every call until its turn, so the queue grew until each caller had left before it was answered. The member then spent a fifth of its core on their new connections. It often stayed so after the load fell to 0.7 of its capacity.
+
+## The design
+
+The scheduler measures how fast its queue of calls moves, in windows of 50 ms, and so predicts a new call's wait from the calls that are ahead of it. Tokens take turns, so a crew beside a script has few ahead. Under 256 are no backlog, whatever the host's pauses.
+
+- A read that would wait 200 ms is refused on arrival, and any other call at 600 ms. An edit is a read and a write, so refusing the read wastes nothing.
+- A plain `GET` gets a prepared answer, without `net/http`, and keeps its connection. Any request that might have a body goes through `net/http`, which alone judges framing.
+
+## The figures
+
+One member on one core of an idle EPYC, 100,000 documents, 9,000 connections, 15 s of overload. Capacity was measured just before, on 256 connections, at 2,900 to 4,000 edits a second. Three runs of each, in turn.
+
+| offered | edits that succeed, of capacity: before, after the first 3 s | now | p99 of another token's edits, ms: before | now |
+| --- | --- | --- | --- | --- |
+| 1.2 times | 0 | 76, 80, 81% | 42 to 67 | 52 to 75 |
+| 2 times | 0 | 74, 77, 79% | 102 to 371 | 70 to 98 |
+| 4 times | 0 | 62, 63, 63% | 94 to 203 | 110 to 134 |
+
+**The target of 80% is missed at 2 and 4 times.** At 4 times, refusals take a third of the core, and nearly all of that is the socket's read and write. With three refusals for each edit, 80% would need them to cost under a fifteenth of an edit. Cheaper calls will make that harder, and not easier.
+
+## The other options
+
+| option | result |
+| --- | --- |
+| Serve the newest first, and drop a call that has waited 500 ms | An earlier trial kept half of the capacity. Each dropped caller connects again. |
+| Refuse by the age of the oldest call | Not built. At 4 times the load, 250 ms of arrivals are a second of work before the first refusal. |
+| Refuse beyond a fixed length | Not built. A length that suits dear calls refuses a program with a thousand patient connections and a wait of 70 ms. |
