@@ -5,7 +5,6 @@ import (
 	"net/http"
 
 	"depotledger.example/depot/internal/auth/token"
-	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 )
@@ -29,7 +28,7 @@ func (c *call) status() error {
 	case node.Status:
 		status.Cluster = c.cluster
 		document = status
-	case edge.Status: // its prefixes can name keys
+	case edgeStatus: // its prefixes can name keys
 		status.Cluster = c.cluster
 		status.Edge.Prefixes = append([]string{}, c.access.Keys(token.Read).Meet(status.Edge.Prefixes)...)
 		document = status

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"time"
 
-	"depotledger.example/depot/internal/edge/db"
+	"depotledger.example/depot/internal/edge/link"
+	"depotledger.example/depot/internal/edge/local"
 	"depotledger.example/depot/internal/signal"
 )
 
 const (
-	maintainEvery = time.Second
 	// syncEvery bounds how much a crash makes the edge pull again, when no client has read it.
 	syncEvery = 5 * time.Second
 	// scrubEvery bounds how long the outbox has one good copy, after damage to the other that no reader has met.
@@ -20,14 +20,14 @@ const (
 // maintain does the background tasks. It counts rounds and not time, so a pause does not age the idempotency records.
 func (e *Edge) maintain() {
 	var logged string
-	for ran := time.Duration(0); ; ran += maintainEvery {
+	for ran := time.Duration(0); ; ran += local.MaintainEvery {
 		if err := e.maintainOnce(ran); e.ctx.Err() == nil {
-			if err = cmp.Or(e.db.Failure(), err); err != nil && err.Error() != logged {
+			if err = cmp.Or(e.store.DB.Failure(), err); err != nil && err.Error() != logged {
 				logged = err.Error()
 				e.opts.Logger.Error("a background task failed", "error", err)
 			}
 		}
-		if !signal.Sleep(e.ctx, maintainEvery) {
+		if !signal.Sleep(e.ctx, local.MaintainEvery) {
 			return
 		}
 	}
@@ -36,49 +36,35 @@ func (e *Edge) maintain() {
 // maintainOnce does the tasks that are due once the process has run for some time.
 func (e *Edge) maintainOnce(ran time.Duration) (err error) {
 	if ran%scrubEvery == 0 {
-		err = e.db.Scrub(e.ctx)
+		err = e.store.DB.Scrub(e.ctx)
 	}
-	err = errors.Join(err, e.refreshGrant(), e.repair(), e.releaseSpares(), e.purge(), e.db.Reclaim(e.ctx, e.store, e.cramped.Swap(false)), e.ageEra(ran))
-	e.db.Volume.KeepBallast()
+	err = errors.Join(err, e.refreshGrant())
+	if (e.store.State().Unready() != nil || len(e.store.ViewHoles()) > 0) && e.link.State().Following {
+		e.link.EndPull(link.ErrRestart) // the next pull compares, which repairs the view
+	}
+	err = errors.Join(err, e.store.Repair(), e.spares.ReleaseDue(e.ctx, e.link.State().CommittedAt),
+		e.spares.Purge(e.ctx),
+		e.store.DB.Reclaim(e.ctx, e.store.Write, e.store.Cramped.Swap(false)), e.store.AgeEra(ran))
+	e.store.DB.Volume.KeepBallast()
 	if ran%syncEvery == 0 {
-		err = errors.Join(err, e.db.Sync(e.ctx, e.state.Load().position))
+		err = errors.Join(err, e.store.Sync(e.ctx))
 	}
-	if ran > 0 && ran%markerEvery == 0 {
-		err = errors.Join(err, e.renewMarker(e.ctx))
+	if ran > 0 && ran%local.MarkerEvery == 0 {
+		err = errors.Join(err, e.store.RenewMarker(e.ctx))
 	}
-	return errors.Join(err, e.forgetAcceptedLoss())
+	return errors.Join(err, e.store.ForgetAcceptedLoss())
 }
 
-func (e *Edge) purge() error {
-	if !e.sparing.TryLock() {
-		return nil
-	}
-	st, err := e.state.Load(), e.narrowSpares()
-	if e.sparing.Unlock(); err != nil || !st.Purging {
-		return err
-	} else if err := e.db.Purge(e.ctx, e.store); err != nil {
+// refreshGrant takes up a new token.
+func (e *Edge) refreshGrant() error {
+	g, err := e.opts.readGrant()
+	if err != nil || g.Token == e.store.Grant().Token {
 		return err
 	}
-	return e.updateMeta(e.ctx, func(m *meta) { m.Purging = e.state.Load().installs != st.installs })
-}
-
-func (e *Edge) noteDamage(err error) {
-	e.damageFound.Add(1)
-	e.opts.Logger.Error("stored data is damaged", "error", err)
-}
-
-// repair ends the holes that damage has left: in the view by a comparison, and elsewhere by an update.
-func (e *Edge) repair() error {
-	st := e.state.Load()
-	if (st.unready() != nil || len(viewTable.holes(e.db.Tree)) > 0) && e.link.state().following {
-		e.link.restart() // the next pull compares
-	}
-	if len(overlayTable.holes(e.db.Tree)) > 0 {
-		if err := e.updateMeta(e.ctx, func(m *meta) { m.Rebuilding = true }); err != nil {
-			return err
-		}
-	} else if !st.Rebuilding && !e.db.KeptDamaged() && e.db.Loss() == db.NoLoss {
+	return e.store.Update(e.ctx, func() error {
+		e.opts.Logger.Info("the token has changed", "prefixes", g.Prefixes)
+		e.store.SetGrant(g)
+		e.link.EndPull(link.ErrRestart)
 		return nil
-	}
-	return e.update(e.ctx, func() error { return nil })
+	})
 }

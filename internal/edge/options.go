@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"time"
 
+	"depotledger.example/depot/internal/edge/local"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/timegap"
 )
@@ -77,5 +79,7 @@ func (o Options) Check() error {
 // memtableBytes allows for two trees during a comparison, each with a memtable or two on their way to the disk.
 func (o Options) memtableBytes() int64 { return o.Memory / 16 }
 
-// readersMax allows for the copies that are made of a large record as it is read.
-func (o Options) readersMax() int64 { return max(2, o.Memory/(32<<20)) }
+func (o Options) readGrant() (*local.Grant, error) {
+	text, prefixes, err := o.Token()
+	return &local.Grant{Token: text, Prefixes: wire.Prefixes(prefixes).Minimal()}, err
+}

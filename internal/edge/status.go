@@ -2,31 +2,56 @@ package edge
 
 import (
 	"cmp"
-	"context"
-	"maps"
 	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/edge/link"
+	"depotledger.example/depot/internal/edge/local"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/kv"
-	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/node/health"
 )
 
 const (
-	// statusWait bounds how long the status waits for the storage.
-	statusWait = time.Second
 	// behindAfter is the lag from which answers say that the edge is behind, though it is linked.
 	behindAfter = 10 * time.Second
-	// usualCutNotice is taken for a parent that does not say how long it may fail to notice a cut. It is that of the default round.
+	// usualCutNotice is how long a parent may fail to notice a cut, until it has said. It is that of the default round.
 	usualCutNotice = 13 * time.Second
+	// reportEvery is how often a parent is told of the edge's state, for its operators.
+	reportEvery = 10 * time.Second
 )
 
-// Status is an edge's account of itself. It has a member's fields, so that the same tools read both. Those that do not apply are zero.
+// Status is an edge's account of itself. Counts are since this start. The API gives it the form of a member's.
 type Status struct {
-	node.Status
-	Edge SyncStatus `json:"edge"`
+	Name, Version string
+	Ready         bool
+	Uptime        time.Duration
+	Members       int
+	Edge          SyncStatus
+	// ParentID and ParentAddress are those of the member that the view is from. Following says that it is answering.
+	ParentID      causal.MemberID
+	ParentAddress string
+	Following     bool
+	// InTouch is how long ago the edge is known to have had all that the members had.
+	InTouch time.Duration
+
+	ClockDigest                              string
+	EditsTotal, EditsWritten, EditsDelivered uint64
+	BytesSent, BytesReceived                 uint64
+
+	LogBytes, StoreBytes, UnflushedBytes int64
+	DiskFreeBytes                        uint64
+	Damage                               struct {
+		Found  uint64
+		Ranges int // that cannot be read now
+	}
+
+	Conflicts       int64
+	ConflictsLag    time.Duration
+	SiblingsMax     int
+	SiblingBytesMax int64
+	Conditions      []health.Condition
 }
 
 // SyncStatus is how an edge stands with its parent.
@@ -55,93 +80,100 @@ type Wait struct {
 }
 
 // lag returns how far the view may be behind. While commits are coming, that is what the last one said.
-func (e *Edge) lag(st *state, link linkState) time.Duration {
+func (e *Edge) lag(st *local.State, pull link.State) time.Duration {
 	switch {
-	case st.cursor.current.IsZero():
+	case st.Cursor.Current.IsZero():
 		return time.Since(e.started)
-	case link.following && time.Since(st.cursor.current) < link.lag+behindAfter:
-		return link.lag
+	case pull.Following && time.Since(st.Cursor.Current) < pull.Lag+behindAfter:
+		return pull.Lag
 	}
-	return max(time.Since(st.cursor.current), 0)
+	return max(time.Since(st.Cursor.Current), 0)
 }
 
 // Behind reports whether this edge is cut off or catching up, and for how long it has been.
 func (e *Edge) Behind() (time.Duration, bool) {
-	link := e.link.state()
-	lag := e.lag(e.state.Load(), link)
-	return lag, !link.following || lag >= behindAfter
+	pull := e.link.State()
+	lag := e.lag(e.store.State(), pull)
+	return lag, !pull.Following || lag >= behindAfter
 }
 
+// Ready reports whether the edge has a view to answer from.
+func (e *Edge) Ready() bool { return e.store.State().Unready() == nil }
+
 func (e *Edge) syncStatus() SyncStatus {
-	st, link := e.state.Load(), e.link.state()
+	st, pull := e.store.State(), e.link.State()
 	s := SyncStatus{
-		Address: link.address, Linked: link.parent != 0, Comparing: link.comparing, Staged: link.staged, Failure: link.failure,
-		Prefixes: e.grant.Load().prefixes, LagSeconds: e.lag(st, link).Seconds(), OldestPendingSeconds: e.oldestPending().Seconds(), Waiting: []Wait{},
+		Address: pull.Address, Linked: pull.Parent != 0, Comparing: pull.Comparing, Staged: pull.Staged,
+		Failure:  pull.Failure,
+		Prefixes: e.store.Grant().Prefixes, LagSeconds: e.lag(st, pull).Seconds(), Waiting: []Wait{},
 	}
 	if st.Parent != 0 {
-		s.Parent = st.memberName(st.Parent)
+		s.Parent = st.MemberName(st.Parent)
 	}
-	e.pusher.mu.Lock()
-	defer e.pusher.mu.Unlock()
-	spare := st.sparesWith(nil)
-	for _, id := range slices.Sorted(maps.Keys(st.outbox)) {
-		stream := st.outbox[id]
-		s.Outbox, s.Pending = s.Outbox+stream.last-max(stream.released, spare[id]), s.Pending+stream.last-stream.made
-		if at := e.pusher.deliveries[id].stuckAt; !at.IsZero() && stream.made < stream.last { // the wall clock may have been set back
-			s.OldestPendingSeconds = max(s.OldestPendingSeconds, time.Since(at).Seconds())
+	oldest, unsettled := e.oldestPending(), st.Outbox.Unsettled()
+	for _, id := range unsettled.IDs() {
+		stream := unsettled[id]
+		pending := stream.Last - stream.Made
+		if s.Outbox, s.Pending = s.Outbox+stream.Last-stream.Released, s.Pending+pending; pending == 0 {
+			continue
 		}
-		if reason := e.pusher.deliveries[id].waiting; reason != "" && stream.made < stream.last {
-			s.Waiting = append(s.Waiting, Wait{st.memberName(stream.home), stream.last - stream.made, reason})
+		why, since := e.pusher.waiting(id)
+		if !since.IsZero() { // the wall clock may have been set back
+			oldest = max(oldest, time.Since(since))
+		}
+		if why != "" {
+			s.Waiting = append(s.Waiting, Wait{st.MemberName(stream.Home), pending, why})
 		}
 	}
+	s.OldestPendingSeconds = oldest.Seconds()
 	return s
 }
 
-// peek calls read between two commits, unless the storage is stuck. The status must answer in every state.
-func (e *Edge) peek(read func()) {
-	ctx, cancel := context.WithTimeout(e.ctx, statusWait)
-	defer cancel()
-	_ = e.db.View(ctx, func() error {
-		read()
-		return nil
-	})
-}
-
-// oldestPending returns the age of the oldest pending operation, or zero.
+// oldestPending returns the age of the oldest pending operation by the wall clock, or zero.
 func (e *Edge) oldestPending() (age time.Duration) {
-	e.peek(func() {
-		for id, s := range e.state.Load().outbox {
-			if op, err := readOperation(e.db.Tree, causal.Dot{Origin: id, Counter: s.made + 1}); err == nil {
-				age = max(age, e.opts.WallClock().Sub(time.UnixMilli(op.time)))
+	e.store.Peek(func() {
+		for id, s := range e.store.State().Outbox.Streams.OnlyPending() {
+			if op, err := e.store.Tables.Head(causal.Dot{Origin: id, Counter: s.Made + 1}); err == nil {
+				age = max(age, e.opts.WallClock().Sub(time.UnixMilli(op.Time)))
 			}
 		}
 	})
 	return age
 }
 
-// Status returns the edge's state.
+// Status returns the edge's state. It answers in every state.
 func (e *Edge) Status() Status {
-	st, sync, census := e.state.Load(), e.syncStatus(), e.census.Load()
+	st, tree := e.store.State(), e.store.DB.Tree
 	usage, _ := e.opts.FS.GetDiskUsage(e.opts.Dir)
-	s := node.Status{
-		Name: e.opts.Name, State: "syncing", Version: e.opts.Version, Format: node.FormatStatus{InUse: format.Current, Newest: format.Current},
-		UptimeSeconds: time.Since(e.started).Seconds(), Members: len(st.Members),
+	s := Status{
+		Name: e.opts.Name, Version: e.opts.Version, Ready: st.Unready() == nil, Uptime: time.Since(e.started),
+		Members: len(st.Members), Edge: e.syncStatus(),
+		ParentID: st.Parent, ParentAddress: st.Address, Following: e.link.State().Parent == st.Parent,
 
-		EditsWritten: e.written.Load(), EditsDelivered: e.delivered.Load(), PropagationLagSeconds: sync.LagSeconds,
-		UnsentEdits: sync.Pending, UnsharedEdits: sync.Pending, UnsentSeconds: sync.OldestPendingSeconds,
-		PeerBytesSent: e.link.sent.Load(), PeerBytesReceived: e.link.received.Load(),
+		EditsWritten: e.written.Load(), EditsDelivered: e.puller.Delivered(),
+		BytesSent: e.link.Sent.Load(), BytesReceived: e.link.Received.Load(),
 
-		LogBytes: e.db.LogBytes(), StoreBytes: e.db.Tree.Size(), UnflushedBytes: e.db.Tree.Unflushed(), DiskFreeBytes: usage.AvailBytes,
-		Conflicts: census.conflicts, SiblingLimits: node.SiblingLimits{Count: e.opts.MaxSiblings, Bytes: kv.SiblingBytesMax(e.opts.Memory)},
-
-		Conditions: judge(facts{
-			sync: sync, failure: e.db.Failure(), diskFull: e.full(), retriesInDoubt: st.retriesInDoubt(),
-			stale: st.Stale, orphans: st.OrphanedAt > 0,
-			filling:       st.unready() != nil || !slices.Equal(meet(sync.Prefixes, st.Installed), sync.Prefixes),
-			outboxDamaged: st.DamagedAt > 0, viewHoles: len(viewTable.holes(e.db.Tree)),
-		}),
+		LogBytes: e.store.DB.LogBytes(), StoreBytes: tree.Size(), UnflushedBytes: tree.Unflushed(),
+		DiskFreeBytes: usage.AvailBytes,
+		SiblingsMax:   e.opts.MaxSiblings, SiblingBytesMax: kv.SiblingBytesMax(e.opts.Memory),
 	}
-	if _, wrong := e.link.calendar.Correct(e.opts.WallClock()); wrong {
+	if s.InTouch = s.Uptime; !st.Cursor.Current.IsZero() {
+		s.InTouch = max(time.Since(st.Cursor.Current), 0)
+	}
+	s.InTouch += cmp.Or(time.Duration(e.link.CutNoticeMS.Load())*time.Millisecond, usualCutNotice)
+	s.Conflicts, s.ConflictsLag = e.Conflicts()
+	s.Damage.Found, s.Damage.Ranges = e.store.DamageFound.Load(), len(tree.Holes())
+	e.store.Peek(func() {
+		clock := e.store.Clock()
+		s.ClockDigest, s.EditsTotal = clock.Digest(), clock.Total()
+	})
+	s.Conditions = judge(facts{
+		sync: s.Edge, failure: e.store.DB.Failure(), diskFull: e.store.Full(), retriesInDoubt: st.RetriesInDoubt(),
+		stale: st.Stale, orphans: st.OrphanedAt > 0, outboxDamaged: st.DamagedAt > 0,
+		viewHoles: len(e.store.ViewHoles()),
+		filling:   !s.Ready || !slices.Equal(local.Meet(s.Edge.Prefixes, st.Installed), s.Edge.Prefixes),
+	})
+	if _, wrong := e.link.Calendar.Correct(e.opts.WallClock()); wrong {
 		s.Conditions = append(s.Conditions, health.ClockWrong)
 	}
 	if e.opts.Expiry != nil {
@@ -149,44 +181,23 @@ func (e *Edge) Status() Status {
 			s.Conditions = append(s.Conditions, *c)
 		}
 	}
-	s.Damage.Found, s.Damage.Ranges = e.damageFound.Load(), len(e.db.Tree.Holes())
-	e.peek(func() { s.ClockDigest, s.EditsTotal = e.clock.Digest(), e.clock.Total() })
-	if st.unready() == nil {
-		s.State = "ready"
-	}
-	if sync.Linked {
-		s.Neighbours = 1
-	}
-	if census.position == 0 || st.changedAt > census.position {
-		s.ConflictsLagSeconds = time.Since(census.began).Seconds()
-	}
-	return Status{s, sync}
+	return s
 }
 
-// StatusDocument returns the answer to /v1/status.
-func (e *Edge) StatusDocument() any {
-	status, age := e.Status(), time.Since(e.started)
-	if current := e.state.Load().cursor.current; !current.IsZero() {
-		age = max(time.Since(current), 0)
+// report keeps the parent told of the edge's state.
+func (e *Edge) report() {
+	for e.link.Began.Await(e.ctx, reportEvery) {
+		s := e.syncStatus()
+		if !s.Linked {
+			continue
+		}
+		report := wire.Report{
+			Pending:         int(s.Pending),
+			OldestPendingMS: int64(1000 * s.OldestPendingSeconds), LagMS: int64(1000 * s.LagSeconds),
+		}
+		if len(s.Waiting) > 0 {
+			report.Waiting = s.Waiting[0].Reason
+		}
+		e.link.Report(e.ctx, s.Address, report)
 	}
-	status.InTouchSeconds = (age + cmp.Or(time.Duration(e.link.cutNotice.Load())*time.Millisecond, usualCutNotice)).Seconds()
-	return status
-}
-
-// Members returns the edge and its parent, which are the only sites whose state it knows.
-func (e *Edge) Members() []node.MemberStatus {
-	st, link := e.state.Load(), e.link.state()
-	self := node.MemberStatus{Name: e.opts.Name, State: "current", Self: true, Version: e.opts.Version}
-	lag, behind := e.Behind()
-	if behind {
-		self.State = "behind"
-	}
-	if st.Parent == 0 {
-		return []node.MemberStatus{self}
-	}
-	parent := node.MemberStatus{Name: st.memberName(st.Parent), ID: st.Parent, Address: st.Address, State: "away", UnreachableSeconds: lag.Seconds()}
-	if link.parent == st.Parent {
-		parent.State, parent.Neighbour, parent.Hops, parent.UnreachableSeconds = "current", true, 1, 0
-	}
-	return []node.MemberStatus{self, parent}
 }

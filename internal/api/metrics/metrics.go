@@ -30,8 +30,8 @@ type Observer = prometheus.Observer
 type Sources struct {
 	Status            func() node.Status
 	Members           func() []node.MemberStatus
-	EdgeStatus        func() edge.Status   // at an edge, in place of those two
-	Edges             func() []parent.Edge // whose parent this member is
+	EdgeStatus        func() (node.Status, edge.SyncStatus) // at an edge, in place of those two
+	Edges             func() []parent.Edge                  // whose parent this member is
 	CertificateExpiry func() time.Time
 	Bytes, Watchers   *admission.Budget
 	ErrorCodes        []string // counted from zero, so that a rate sees the first error

@@ -20,9 +20,9 @@ func (snapshot) Describe(chan<- *prometheus.Desc) {}
 
 func (s snapshot) Collect(out chan<- prometheus.Metric) {
 	if s.EdgeStatus != nil {
-		status := s.EdgeStatus()
-		s.anywhere(out, status.Status)
-		atEdge(out, status)
+		status, sync := s.EdgeStatus()
+		s.anywhere(out, status)
+		atEdge(out, sync)
 		return
 	}
 	status := s.Status()

@@ -1,4 +1,4 @@
-// Chooses among the parents by what they say of themselves. internal/edge/source.go is the same in Go.
+// Chooses among the parents by what they say of themselves. internal/edge/view/source.go is the same in Go.
 import type { DepotError } from "../errors.js";
 import { fromHex, hex, Reader } from "./codec.js";
 import { asDepotError, type Link, moreTelling, type Policy } from "./link.js";

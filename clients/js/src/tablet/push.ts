@@ -144,7 +144,7 @@ async function pushToAny(link: Link, request: Prepared, signal: AbortSignal, slo
 
 /**
  * Sizes a stream's next push. That halves after a failure, which a slow line or a proxy's limit may have caused, and
- * otherwise rises towards what the line carries in good time. internal/edge/decide.go is the same in Go.
+ * otherwise rises towards what the line carries in good time. internal/edge/outbox/delivery.go is the same in Go.
  */
 function resize(attempts: Attempts, sent: number, tookMs: number, failed: boolean): void {
   const bytes = failed ? sent / 2 : Math.max(attempts.bytes, (sent * pushMs) / Math.max(tookMs, pushMs / growthMax));

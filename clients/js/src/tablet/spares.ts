@@ -1,5 +1,5 @@
 // Every member may be restored from a backup. So an operation that leaves the outbox is kept for a while longer, in the
-// table "meta", as a spare. If its receipt goes back, it is pending again. internal/edge/spare.go is the same in Go.
+// table "meta", as a spare. If its receipt goes back, it is pending again. internal/edge/outbox/spare.go is the same in Go.
 import { result, type Stream, type Transaction } from "./database.js";
 import { continuedBy } from "./effect.js";
 import { parsePatch } from "./fields.js";

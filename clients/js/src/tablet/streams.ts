@@ -1,4 +1,4 @@
-// Which stream an operation joins. internal/edge/stream.go is the same in Go.
+// Which stream an operation joins. internal/edge/outbox/lane.go is the same in Go.
 import { DepotError } from "../errors.js";
 import { randomHex } from "./codec.js";
 import type { Head, Stream } from "./database.js";
