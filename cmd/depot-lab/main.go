@@ -24,6 +24,7 @@ type commands struct {
 	Fixtures fixturesCmd `cmd:"" help:"Have the programs of earlier releases write the folders that test migration."`
 	Resume   resumeCmd   `cmd:"" help:"Resume a member in a QEMU guest from a snapshot of its memory, and check that no write is lost."`
 	Cutover  cutoverCmd  `cmd:"" help:"Upgrade real members from release 1.1 under load, and check that no write is lost."`
+	Raise    raiseCmd    `cmd:"" help:"Time the raise of the level among real members, and the edits that it holds up."`
 	Seed     seedCmd     `cmd:"" help:"Fill a founder with the workload's records, before its first start."`
 }
 
