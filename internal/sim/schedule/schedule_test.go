@@ -56,6 +56,10 @@ func TestSchedulesOfQueries(t *testing.T) {
 	playMany(t, schedule.Queries, (*schedules+1)/2, schedule.QueryCompared, schedule.IndexBuilding, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
 }
 
+func TestSchedulesOfUpgrades(t *testing.T) {
+	playMany(t, schedule.Upgrading, (*schedules+2)/3, schedule.Replay, schedule.StateDelta, schedule.FullResync, schedule.RangeRepair)
+}
+
 func TestSchedulesOfWideRecords(t *testing.T) {
 	playMany(t, schedule.WideRecords, (*schedules+4)/5, schedule.LongRead, schedule.StateDelta, schedule.FullResync)
 }
