@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 	"depotledger.example/depot/internal/lab/probe"
 	"depotledger.example/depot/internal/lab/process"
 )
+
+// spareProcessors are for the goroutines that may run beside the probes of the cores.
+const spareProcessors = 8
 
 // runner is a Machine during a run.
 type runner struct {
@@ -79,6 +83,8 @@ func (r *runner) prepare(ctx context.Context) (err error) {
 
 // play loads and audits the members, with the faults, probes and profiles beside that.
 func (r *runner) play(ctx context.Context) error {
+	// Each probe's thread must find a processor of Go's idle when it wakes, or its wait would count as a pause.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(r.Each + spareProcessors))
 	if spare := r.sites[0].loadCores; len(r.cores) > r.Each {
 		defer process.PinSelf(r.cores)
 		if err := process.PinSelf(spare); err != nil { // so that the probes' own work is not on the members' cores
