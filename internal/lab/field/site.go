@@ -50,7 +50,7 @@ func (s *site) launch(flags ...string) error {
 // tend kills and restarts a member as the schedule says, until ctx ends. If the member dies by itself, tend notes that
 // and starts it again, so that its writes can still be audited.
 func (r *runner) tend(ctx context.Context, s *site) {
-	const crashesMax = 5
+	const crashesMax, stopWithin = 5, 20 * time.Second
 	launch := func() {
 		if err := s.launch(); err != nil {
 			fmt.Fprintln(r.log, err)
@@ -75,7 +75,9 @@ func (r *runner) tend(ctx context.Context, s *site) {
 	}
 	// The first quarter of the pause lets the last edits spread, while the logs are still large.
 	if pause, found := r.stage(load.Restart); found && keepUntil(pause.From+r.Restart/4) {
-		if err := s.Stop(); err != nil {
+		hung := time.AfterFunc(stopWithin, s.Kill)
+		err := s.Stop()
+		if hung.Stop(); err != nil {
 			fmt.Fprintln(r.log, err)
 			s.placement.Crashes = append(s.placement.Crashes, r.plan.Now())
 		}
