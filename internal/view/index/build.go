@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
@@ -40,7 +39,7 @@ func (s *Set) build(now *kv.Moment) (worked bool) {
 	}
 	p.set, p.now, p.pace = s, now, s.db.Pace()
 	if !p.sparse() && !s.eng.Options().Budget.Shared() {
-		p.helpers = min(2*(runtime.GOMAXPROCS(0)-1), helpersMax)
+		p.ahead = bundlesAhead
 	}
 	s.unsynced.noteAll(now.Position)
 	p.run()
@@ -93,8 +92,8 @@ type pass struct {
 	listed []string
 	count  uint64 // of the keys that it has checked
 
-	// helpers is how many bundles may be parsed on other cores while the pass goes on.
-	helpers int
+	// ahead is how many bundles may be parsed on other cores while the pass goes on.
+	ahead int
 	// The records that have been read, and are not yet in the indexes, are in sent and then in open. Both are empty after walk.
 	sent []*bundle
 	open *bundle

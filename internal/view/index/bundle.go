@@ -15,8 +15,8 @@ import (
 const (
 	// A bundle ends with bundleRecords, or bundleBytes of encoded patches. It then takes a quarter of a slice.
 	bundleRecords, bundleBytes = 64, 8 << 10
-	// helpersMax is enough to keep up with the one goroutine that reads the records and writes the rows.
-	helpersMax = 8
+	// bundlesAhead is some milliseconds of work for the other cores, which may take as long to wake.
+	bundlesAhead = 48
 )
 
 // A bundle is some records of a build, whose patches are decoded together. That and parsing them
@@ -101,18 +101,18 @@ func (p *pass) filling() *bundle {
 // send has the open bundle parsed, and checks the oldest if that leaves too many waiting.
 func (p *pass) send() (failed string, _ error) {
 	b := p.filling()
-	if p.sent, p.open = append(p.sent, b), nil; p.helpers > 0 {
+	if p.sent, p.open = append(p.sent, b), nil; p.ahead > 0 {
 		b.parsed.Go(func() { b.parse(p) })
 	} else {
 		b.parse(p)
 	}
-	return p.checkAllBut(p.helpers)
+	return p.checkAllBut(p.ahead)
 }
 
 // checkWaiting checks every record that has been read.
 func (p *pass) checkWaiting() (failed string, err error) {
 	if p.open != nil {
-		p.helpers = 0
+		p.ahead = 0
 		return p.send()
 	}
 	return p.checkAllBut(0)

@@ -149,3 +149,6 @@ func (s *Set) StepsThroughEntries() int {
 	}
 	return walk.Steps()
 }
+
+// ForgetReferences leaves the next that is announced as the only one for edits to name.
+func (s *Set) ForgetReferences() { s.annotator.window.references = nil }

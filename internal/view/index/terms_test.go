@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replica/replicatest"
 )
@@ -28,8 +30,7 @@ func withReference(t *testing.T, fields []string, test func(t *testing.T, origin
 		}
 		receiver.Replay(origin.Depot)
 		receiver.built()
-		origin.indexes.AnnounceNext()
-		origin.patch("other", `{"digit":1}`)
+		origin.announce()
 		receiver.Replay(origin.Depot)
 		receiver.flushIndexes()
 		receiver.Compact()
@@ -114,4 +115,89 @@ func TestNoEditHasTermsBeforeLevel4(t *testing.T) {
 			t.Error("at level 4, edits lack terms")
 		}
 	})
+}
+
+// announce has a depot announce a reference of all that it has.
+func (d *depot) announce() {
+	d.indexes.AnnounceNext()
+	d.patch("other", `{"digit":1,"uses":1}`)
+}
+
+// follow waits until a depot's indexes have followed its log, and checks them.
+func (d *depot) follow() {
+	d.t.Helper()
+	d.built()
+	must(d.t, d.indexes.CompareWithDocuments(d.t.Context()))
+}
+
+// An increment waits for nothing, so only the reference says what its origin had.
+func TestAnIncrementDoesNotBringACountThatHasYetToArrive(t *testing.T) {
+	for _, announced := range []bool{false, true} {
+		t.Run(fmt.Sprint("announced=", announced), func(t *testing.T) {
+			withReference(t, []string{"/uses"}, func(t *testing.T, origin, receiver *depot) {
+				third := newDepot(t, 3)
+				third.Replay(origin.Depot)
+				third.patch("0001", `{"uses":{"$inc":10}}`)
+				origin.Replay(third.Depot)
+				head := origin.Log().Head()
+				if announced {
+					origin.indexes.ForgetReferences()
+					origin.announce()
+				}
+				origin.MustWrite(kv.Op{Key: document.Prefix + "0001", Value: []byte(`{"uses":{"$inc":100}}`), Blind: true})
+				receiver.MustDeliver(origin.Batches(head + 1)...)
+				receiver.follow()
+				receiver.Replay(third.Depot)
+				receiver.follow()
+			})
+		})
+	}
+}
+
+func TestAValueThatWasRemovedBeforeItArrivedGetsNoEntry(t *testing.T) {
+	withReference(t, []string{"/digit"}, func(t *testing.T, origin, receiver *depot) {
+		third := newDepot(t, 3)
+		third.Replay(origin.Depot)
+		third.patch("0001", `{"digit":"removed"}`)
+		origin.MustWrite(third.op("0001", `{"digit":null}`))
+		receiver.Replay(origin.Depot)
+		receiver.follow()
+		receiver.Replay(third.Depot)
+		receiver.follow()
+	})
+}
+
+func TestAnEditDoesNotHideARowThatAStateDeltaLeftToBeChecked(t *testing.T) {
+	withReference(t, []string{"/digit"}, func(t *testing.T, origin, receiver *depot) {
+		receiver.indexes.Paused(func() {
+			origin.patch("0001", `{"digit":"copied"}`)
+			receiver.Transfer(origin.Depot)
+			receiver.indexes.FollowOneStep()
+			origin.indexes.ForgetReferences()
+			origin.announce()
+			receiver.Replay(origin.Depot)
+			receiver.indexes.FollowOneStep()
+			origin.patch("0001", `{"digit":"sent"}`)
+			receiver.Replay(origin.Depot)
+			receiver.indexes.FollowOneStep()
+		})
+		receiver.follow()
+	})
+}
+
+func TestAStateDeltaEndsTheReferencesAtEitherEnd(t *testing.T) {
+	for _, atOrigin := range []bool{false, true} {
+		t.Run(fmt.Sprint("atOrigin=", atOrigin), func(t *testing.T) {
+			withReference(t, []string{"/uses"}, func(t *testing.T, origin, receiver *depot) {
+				third, copier := newDepot(t, 3), map[bool]*depot{true: origin, false: receiver}[atOrigin]
+				third.Replay(origin.Depot)
+				third.patch("0001", `{"uses":{"$inc":10}}`)
+				copier.Transfer(third.Depot)
+				copier.follow()
+				origin.MustWrite(kv.Op{Key: document.Prefix + "0001", Value: []byte(`{"uses":{"$inc":100}}`), Blind: true})
+				receiver.MustDeliver(origin.LastBatch())
+				receiver.follow()
+			})
+		})
+	}
 }
