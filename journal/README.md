@@ -241,6 +241,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Read files as people save them, and guess nothing](import-files.md) | 2027-01-08 | In force |
 | [A backup proves its own end, and outlasts the command's token](long-calls.md) | 2027-01-08 | In force |
 | [Migrate state, and keep the dots](migration.md) | 2027-01-08 | In force |
+| [Roll 4.0 in beside 3.0, and raise one level by handshake](rolling-upgrades.md) | 2027-01-10 | In force |
 | [The console samples changes, and only on request](console.md) | 2027-01-04 | In force |
 | [The console merges JSON as text](console-merges-text.md) | 2027-01-04 | In force |
 | [The console moves the focus in the same step as the page](console-moves-focus-at-once.md) | 2027-01-04 | In force |

@@ -12,6 +12,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/cespare/xxhash/v2"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
@@ -160,7 +162,7 @@ func (a *answer) item(it replica.Item, most int) {
 		if n++; n > 1 {
 			a.raw(",")
 		}
-		if a.sibling(&v); !a.spill() || n == most {
+		if a.sibling(it.Key, &v); !a.spill() || n == most {
 			break
 		}
 	}
@@ -177,8 +179,13 @@ func (a *answer) abort(err error) {
 	panic(http.ErrAbortHandler)
 }
 
-func (a *answer) sibling(v *causal.Version) {
-	a.raw("{").dot(v.Dot).value(v.Value).source(v)
+func (a *answer) sibling(key string, v *causal.Version) {
+	shown := v.ShownDot()
+	a.buf = shown.AppendString(a.raw(`{"dot":"`).buf)
+	if shown != v.Dot { // the writes of an edge's batch share their label, and have distinct keys (B14)
+		a.buf = strconv.AppendUint(append(a.buf, '-'), xxhash.Sum64String(key), 16)
+	}
+	a.raw(`"`).value(v.Value).source(v)
 	a.raw("}")
 }
 

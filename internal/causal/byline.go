@@ -25,7 +25,21 @@ type Byline struct {
 	Label Dot
 	// Remade says that this is a [Remaking].
 	Remade bool
+	// ByLabel says that members show the Label in place of the dot, so that all the makings of a write look alike.
+	// A home sets it from level 4 on. It goes by the version and not by the reader's level, so no dot or ETag changes
+	// at a raise.
+	ByLabel bool
 }
+
+// A labelled byline's flags. They are left out if none is set and no ancestry follows.
+const (
+	flagRemade = 1 << iota
+	_
+	flagByLabel
+	knownFlags = flagRemade | flagByLabel
+)
+
+func (b Byline) flags() uint64 { return flag(b.Remade, flagRemade) | flag(b.ByLabel, flagByLabel) }
 
 // Encode returns b as an Author.
 func (b Byline) Encode() []byte { return b.EncodeWith(Ancestry{}) }
@@ -41,9 +55,9 @@ func (b Byline) EncodeWith(ancestry Ancestry) []byte {
 	}
 	author := b.Label.Append(codec.AppendBytes(append([]byte(b.Name), 0), b.Edge))
 	if !ancestry.Empty() {
-		return ancestry.Append(codec.AppendBool(author, b.Remade))
-	} else if b.Remade {
-		return codec.AppendBool(author, true)
+		return ancestry.Append(codec.AppendUint(author, b.flags()))
+	} else if b.flags() != 0 {
+		return codec.AppendUint(author, b.flags())
 	}
 	return author
 }
@@ -54,19 +68,23 @@ func ParseByline[S ~string | ~[]byte](author S) Byline {
 	if !labelled {
 		return Byline{Name: name}
 	}
-	edge, label, remade, _ := parseLabelled([]byte(rest))
-	return Byline{name, string(edge), label, remade}
+	edge, label, flags, _ := parseLabelled([]byte(rest))
+	return Byline{name, string(edge), label, flags&flagRemade != 0, flags&flagByLabel != 0}
 }
 
 // parseLabelled reads what follows the name. It returns nothing if that is malformed.
-func parseLabelled(rest []byte) (edge []byte, label Dot, remade bool, ancestry []byte) {
+func parseLabelled(rest []byte) (edge []byte, label Dot, flags uint64, ancestry []byte) {
 	r := codec.NewReader(rest)
 	if edge = r.Bytes(); len(edge) == 0 && !r.Failed() {
-		return nil, Dot{}, false, r.Rest()
-	} else if label, remade = ReadDot(r), r.More() && r.Bool(); r.Failed() {
-		return nil, Dot{}, false, nil
+		return nil, Dot{}, 0, r.Rest()
 	}
-	return edge, label, remade, r.Rest()
+	if label = ReadDot(r); r.More() {
+		flags = r.Uint()
+	}
+	if r.Failed() || flags&^knownFlags != 0 {
+		return nil, Dot{}, 0, nil
+	}
+	return edge, label, flags, r.Rest()
 }
 
 // ancestryIn returns the encoded Ancestry of an author, which most lack.
@@ -83,6 +101,22 @@ func (v *Version) Name() Dot {
 		return label
 	}
 	return v.Dot
+}
+
+// ShownDot returns what stands for v in the dots and ETags that a member's clients are given.
+func (v *Version) ShownDot() Dot {
+	if label, flags := labelIn(v.Author); flags&flagByLabel != 0 {
+		return label
+	}
+	return v.Dot
+}
+
+// labelIn returns the label in an author, which is zero if it has none, and its flags. It allocates nothing.
+func labelIn(author []byte) (label Dot, flags uint64) {
+	if end := bytes.IndexByte(author, 0); end >= 0 {
+		_, label, flags, _ = parseLabelled(author[end+1:])
+	}
+	return label, flags
 }
 
 // OfStream reports whether a running sum is keyed by an edge's stream, so that no clock ever covers its dot.

@@ -1,7 +1,6 @@
 package causal
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
@@ -99,12 +98,8 @@ func (d Dot) Original() Dot {
 
 // making returns the label in an author, which is zero if it has none, and whether that is of a remaking. It allocates nothing.
 func making(author []byte) (label Dot, remade bool) {
-	end := bytes.IndexByte(author, 0)
-	if end < 0 {
-		return Dot{}, false
-	}
-	_, label, remade, _ = parseLabelled(author[end+1:])
-	return label, remade
+	label, flags := labelIn(author)
+	return label, flags&flagRemade != 0
 }
 
 // Remade reports whether v is a remaking.

@@ -65,10 +65,7 @@ func migrateFolder(ctx context.Context, opts Options, progress migrate.Progress)
 	checkOwner := func(last causal.Origin) error {
 		state, _ := nodestate.Load(opts.FS, opts.Dir) // without one, the folder's names and its store still say whose it is
 		f := &Folder{opts: opts, nodeState: state, lastOld: &last}
-		if err := f.checkOwner(); err != nil {
-			return err
-		}
-		return f.dropOutdatedNote()
+		return f.checkOwner()
 	}
 	records, err := migrate.Folder(ctx, migrate.Options{
 		FS: opts.FS, Dir: opts.Dir, Member: opts.Identity.Self().ID, CheckOwner: checkOwner, Progress: progress,

@@ -7,13 +7,9 @@ import (
 	"io/fs"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
-	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // A folder that is moved aside, or whose volume is rolled back, takes its marker with it. So an empty file beside the
@@ -69,24 +65,6 @@ func (f *Folder) checkServed() error {
 	// The count never falls, or a later image of the folder would pass for current after an earlier one had been tried.
 	f.nodeState.Change(func(s *nodestate.State) { s.Marker.Serial = max(s.Marker.Serial, found.serial) })
 	return err
-}
-
-// dropOutdatedNote comes before a migration. Release 1.0 keeps no note, so after going back to it the note names an
-// earlier folder. It does renew the marker, and a folder whose marker is newer than the note is the one served last.
-func (f *Folder) dropOutdatedNote() error {
-	files, marker := f.opts.FS, f.nodeState.Get().Marker
-	found, _, err := f.servedNotes()
-	if err != nil || found.path == "" || marker.Name == "" || files != vfs.Default || disk.Exists(files, f.path(ownerName(f.opts.Identity))) {
-		return err
-	}
-	// Renaming the note moves only its change time. So does a chown, which errs on the safe side.
-	var note unix.Stat_t
-	made, err := files.Stat(f.path(marker.Name))
-	if err != nil || unix.Stat(found.path, &note) != nil || !made.ModTime().After(time.Unix(note.Ctim.Unix())) {
-		return nil
-	}
-	_ = disk.RemoveAll(files, found.path) // if it stays, the start warns of it
-	return nil
 }
 
 // noteServed makes the note describe this folder, once what checkServed found is on the disk.

@@ -17,6 +17,8 @@ type View struct {
 	Conflicts []Conflict // in the same order, an object's before those inside it
 	// Patches are those that still have a value or a marker, in dot order. No collapse changes them.
 	Patches []causal.Dot
+	// Shown is Patches as clients are given their dots, in order. It is nil if that is the same.
+	Shown []causal.Dot
 	// Increments has each origin's latest increment of any field, replaced or not, in dot order.
 	Increments []causal.Dot
 	// Sources is nil unless the reader asked for it.
@@ -48,8 +50,14 @@ func (d *Document) View() View {
 	for _, patch := range d.versions {
 		if slices.ContainsFunc(patch.parts, func(p part) bool { return !p.dead }) {
 			v.Patches = append(v.Patches, patch.Dot)
+			if shown := patch.ShownDot(); v.Shown != nil {
+				v.Shown = append(v.Shown, shown)
+			} else if shown != patch.Dot {
+				v.Shown = append(slices.Clone(v.Patches[:len(v.Patches)-1]), shown)
+			}
 		}
 	}
+	slices.SortFunc(v.Shown, causal.Dot.Compare)
 	return v
 }
 
@@ -71,7 +79,7 @@ func (n *node) holdsConflict() bool {
 // Size returns about how much memory v holds.
 func (v View) Size() int {
 	const dotBytes = 16
-	size := len(v.JSON) + dotBytes*(len(v.Patches)+len(v.Increments))
+	size := len(v.JSON) + dotBytes*(len(v.Patches)+len(v.Shown)+len(v.Increments))
 	for _, source := range v.Sources {
 		size += partBytes + len(source.Path)
 	}

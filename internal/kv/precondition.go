@@ -35,17 +35,30 @@ func (i Item) Tag() (_ Tag, ok bool) {
 			shown = codec.AppendBytes(shown, v.JSON)
 		}
 	}
-	for _, patch := range i.Document.Patches {
+	patches := i.Document.Shown
+	if patches == nil {
+		patches = i.Document.Patches
+	}
+	for _, patch := range patches {
 		shown = patch.Append(shown)
 	}
-	for _, v := range i.shown.Siblings() {
-		shown = v.Dot.Append(shown)
+	for _, v := range inShownOrder(i.shown.Siblings()) {
+		shown = v.ShownDot().Append(shown)
 	}
-	for _, v := range i.Siblings { // a resumed machine may have used a dot twice
+	for _, v := range inShownOrder(i.Siblings) { // a resumed machine may have used a dot twice
 		shown = codec.AppendFixed(shown, xxhash.Sum64(v.Value))
 	}
 	sum := sha256.Sum256(shown)
 	return Tag(sum[:len(Tag{})]), true
+}
+
+// inShownOrder returns versions in the order of the dots that clients are given, which no remaking changes.
+func inShownOrder(versions []causal.Version) []causal.Version {
+	byShownDot := func(a, b causal.Version) int { return a.ShownDot().Compare(b.ShownDot()) }
+	if slices.IsSortedFunc(versions, byShownDot) {
+		return versions
+	}
+	return slices.SortedStableFunc(slices.Values(versions), byShownDot)
 }
 
 // A Precondition is what this replica must hold for a key, if a write is to be made.

@@ -72,7 +72,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Audit5: A site that is booted from an old image answers while it is cut off](bug-audit5-an-old-image-answers-while-cut-off.md) | 2027-01-09 | Open |
 | [Audit6: A counter's context grows with each start that changes it](bug-audit6-a-counter-keeps-a-sum-for-each-start.md) | 2027-01-09 | Open |
 | [Audit7: Of two members, one that is away past the retention is not refused](bug-audit7-of-two-members-neither-expires.md) | 2027-01-09 | Open |
-| [Audit8: A write that a stand-in has made has two dots](bug-audit8-two-dots-after-a-stand-in.md) | 2027-01-09 | Open |
+| [Audit8: A write that a stand-in has made has two dots](bug-audit8-two-dots-after-a-stand-in.md) | 2027-01-09 | Fixed |
 | [Batches1: A batch that a damaged log has lost still counts its increment](bug-batches1-increment-of-a-lost-batch.md) | 2027-01-06 | Fixed |
 | [Behind1: A member whose clock was reset said that it had just been level](bug-behind1-clock-reset.md) | 2027-01-05 | Fixed |
 | [Bound1: State deltas in turn outlast the bound on slow disks](bug-bound1-state-deltas-in-turn.md) | 2027-01-08 | Fixed |
@@ -543,7 +543,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Merge5: The retry of a write that was made got a sure refusal](bug-merge5-retry-under-another-name.md) | 2027-01-09 | Fixed |
 | [Merge6: The lag of conflicts was too small at the first start on a folder of 2.0](bug-merge6-lag-after-the-upgrade.md) | 2027-01-09 | Fixed |
 | [Merge7: The upgrade renamed edges' writes in the feed](bug-merge7-feed-names-across-the-upgrade.md) | 2027-01-09 | Fixed |
-| [Merge7b: During an upgrade, two feeds give an edge's write different dots](bug-merge7b-two-dots-during-an-upgrade.md) | 2027-01-09 | Open |
+| [Merge7b: During an upgrade, two feeds give an edge's write different dots](bug-merge7b-two-dots-during-an-upgrade.md) | 2027-01-09 | Fixed |
 | [Merge8: The upgrade's restart forgot that the feed was being read](bug-merge8-upgrade-forgets-readers.md) | 2027-01-09 | Fixed |
 | [Merge9: Hashed bans that release 2.0 had stored stopped a tablet](bug-merge9-hashed-paths.md) | 2027-01-09 | Fixed |
 | [Net1: A removed member said that its disk may go while it held the only copy](bug-net1-removed-member-holds-the-only-copy.md) | 2027-01-09 | Fixed |
@@ -587,7 +587,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Ops2d: A salvage of format 1 only listed an unsent batch that wrote a key with a replaced value](bug-ops2d-unsent-batch-beside-an-unproved-value.md) | 2027-01-10 | Fixed |
 | [Ops3: A salvage dropped index declarations in silence](bug-ops3-salvage-drops-indexes.md) | 2027-01-09 | Fixed |
 | [Ops4: The upgrade after going back to 1.0 left every member syncing](bug-ops4-second-upgrade-waits.md) | 2027-01-09 | Fixed |
-| [Ops4b: A clock that was set back leaves a second upgrade waiting](bug-ops4b-second-upgrade-after-a-clock-step.md) | 2027-01-09 | Open |
+| [Ops4b: A clock that was set back leaves a second upgrade waiting](bug-ops4b-second-upgrade-after-a-clock-step.md) | 2027-01-09 | Fixed |
 | [Ops5: A write at an empty disk never spreads in a generation other than 0](bug-ops5-empty-disk-in-a-later-generation.md) | 2027-01-09 | Fixed |
 | [Ops6: A migration left unsent edits with one copy](bug-ops6-migrated-edit-has-one-copy.md) | 2027-01-09 | Fixed |
 | [Ops6b: A member that is restored from a backup of 1.x spreads its damage](bug-ops6b-restored-old-backup-cannot-repair.md) | 2027-01-09 | Fixed |
@@ -757,7 +757,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal7: Go's UpdateDoc panicked on a sound tuple](bug-signal7-a-trial-panicked-the-type.md) | 2027-01-09 | Fixed |
 | [Signal8: A revoked token could end an old disk's wait once that had any link](bug-signal8-a-link-ended-the-doubt-of-tokens.md) | 2027-01-09 | Fixed |
 | [Signal9: An edge's delete removed fields that a partial read never showed](bug-signal9-a-delete-takes-a-thinned-patch-whole.md) | 2027-01-09 | Fixed |
-| [Signal9b: Under a parent on release 2.0, an edge's delete removes fields that a partial read never showed](bug-signal9b-a-2-0-home-takes-a-thinned-patch-whole.md) | 2027-01-10 | Open |
+| [Signal9b: Under a parent on release 2.0, an edge's delete removes fields that a partial read never showed](bug-signal9b-a-2-0-home-takes-a-thinned-patch-whole.md) | 2027-01-10 | Fixed |
 | [Spread1: A sound member refuses keys whose copy is current](bug-spread1-current-copy-is-refused.md) | 2027-01-08 | Fixed |
 | [Spur1: An edge's orphans pushed out its spares, and a write was lost](bug-spur1-orphans-push-out-spares.md) | 2027-01-09 | Fixed |
 | [Spur2: A tablet sent a save that it had set aside](bug-spur2-tablet-sends-a-save-set-aside.md) | 2027-01-09 | Fixed |

@@ -1,14 +1,14 @@
 # Merge7b: During an upgrade, two feeds give an edge's write different dots
 
-2027-01-09. Open. Left by the fix of Merge7, and reproduced by its developer, a model.
+2027-01-09. Fixed. Left by the fix of Merge7, and reproduced by its developer, a model.
 
 **How it showed.** An upgraded member made an edge's increment. Its feed and that of a member on 2.0 gave it different dots.
 
 **Cause.** The new feed names such a write by its label, and 2.0 by the dot of its making.
 
-**Fix.** None yet. It ends once the members whose feeds are read have been upgraded.
+**Fix.** It ended with its cause, and not by a cure: release 4.0 does not run beside 2.0, and names any such member in the condition `release_too_old`.
 
-**Test.** This bug's scene in `TestEachOpenBugStillShows`.
+**Test.** None. Its scene was deleted, since it needs what is no longer supported.
 
 **What failed.** The feed was made to name a first making by its dot, as 2.0 does, and only a remaking by its label. This bug's scene then passed, and `TestABatchThatIsMadeOnBothSidesOfACutCountsOnceAndHasOneNameInEveryFeed` failed: one batch had two names, for good and with no member on 2.0. It was not kept.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Release 1.0 renews the folder's marker. A migration drops the note if the folder has no owner file, and its marker is newer than the note. A folder that was moved aside and put back has an older marker, and still waits.
 
-**Test.** This bug's scene, among the fixed ones.
+**Test.** A scene, which was deleted with the fix in 4.0, since that offers no way back to 1.x.
 
 **Cost.** It compares two files' times, so a clock that was set back in between can mislead it.
 

@@ -14,6 +14,6 @@
 | Store an empty fingerprint, which 2.0 takes to match any request | Another request would pass for the retry. |
 | Mark the folder so that 2.0 refuses it | A member on which this release fails to start would have no way back, and its unsent edits no way out. |
 
-**Test.** This bug's scene, which goes back, retries, upgrades again, and writes with the context that 2.0 gave.
+**Test.** A scene went back, retried, upgraded again, and wrote with the context that 2.0 gave. It was deleted in 4.0, which does not go back to 2.0.
 
 **Cost.** About 13 bytes in the record of each write that has a key. While it runs 2.0, a member has Known14 again, as it would anyway.

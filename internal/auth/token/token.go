@@ -159,9 +159,7 @@ func Sign(key ed25519.PrivateKey, g Grant) (string, error) {
 	}
 	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: g.ID, Subject: g.Name}, Rights: g.Rights, Prefix: g.Prefix}
 	c.LetsFinish, c.Edge, c.Prefixes = g.LetsFinish, g.Edge, g.Prefixes
-	if c.Roles, c.Claims = g.Roles, g.Claims; len(g.Prefixes) > 0 && !g.Allows(Sync) {
-		c.Prefix = g.Prefixes[0] // or a member that still runs release 1.1, and knows no list, would grant every key
-	}
+	c.Roles, c.Claims = g.Roles, g.Claims
 	if !g.Expires.IsZero() {
 		c.ExpiresAt = jwt.NewNumericDate(g.Expires)
 	}

@@ -94,11 +94,12 @@ func TestSenselessGrantsAreNotSigned(t *testing.T) {
 	}
 }
 
-func TestAMemberThatKnowsOnlyOnePrefixFindsOneOfTheList(t *testing.T) {
-	text := sign(t, key, Grant{ID: "x", Rights: []Right{Read}, Prefixes: []string{"a/", "b/"}})
-	var spelled claims
-	if _, _, err := jwt.NewParser().ParseUnverified(text, &spelled); err != nil || spelled.Prefix != "a/" {
-		t.Errorf("the claim prefix is %q (%v)", spelled.Prefix, err)
+// Releases 2.0 and 3.0 signed the first of the list as the claim prefix too.
+func TestAListOfPrefixesOutranksTheSingleOne(t *testing.T) {
+	c := claims{RegisteredClaims: jwt.RegisteredClaims{ID: "x"}, Rights: []Right{Read}, Prefix: "a/", Prefixes: []string{"a/", "b/"}}
+	text, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, c).SignedString(key)
+	if err != nil {
+		t.Fatal(err)
 	}
 	if g, err := NewVerifier(public).Verify(text, now); err != nil || len(g.OwnPrefixes()) != 2 {
 		t.Errorf("it is verified as %+v (%v)", g, err)

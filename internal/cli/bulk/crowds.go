@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,9 +9,6 @@ import (
 
 	"depotledger.example/depot/client"
 )
-
-// usualLimits are taken for those of a member of release 1.0, which does not say.
-var usualLimits = client.SiblingLimits{Count: 1024, Bytes: 16 << 20}
 
 // crowds finds the conflicts that several depots have together made larger than
 // the exporting member lets its own clients make, and so than an import there could.
@@ -28,7 +24,7 @@ type crowds struct {
 func newCrowds(ctx context.Context, depot *client.Client) *crowds {
 	return &crowds{limits: sync.OnceValues(func() (client.SiblingLimits, error) {
 		status, err := depot.Status(ctx)
-		return cmp.Or(status.SiblingLimits, usualLimits), err
+		return status.SiblingLimits, err
 	})}
 }
 

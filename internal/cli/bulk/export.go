@@ -53,7 +53,7 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 		values++
 	}
 	var refused omissions
-	for doc, err := range scanWithIncrements(ctx, depot, client.Query{Prefix: prefix, PageSize: exportPage}) {
+	for doc, err := range depot.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: exportPage, Increments: true}) {
 		if err == nil {
 			err = cmp.Or(crowds.addDocument(doc), exportDocument(encoder, doc, &values))
 		}

@@ -6,34 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"depotledger.example/depot/client"
 )
-
-// unknownToRelease2 is how a site of release 2.0 refuses a scan that asks for increments.
-const unknownToRelease2 = `does not understand the parameter "increments"`
-
-// scanWithIncrements does without them at a site of release 2.0, which cannot name them.
-func scanWithIncrements(ctx context.Context, depot *client.Client, q client.Query) iter.Seq2[client.Document, error] {
-	return func(yield func(client.Document, error) bool) {
-		named, first := q, true
-		named.Increments = true
-		for doc, err := range depot.ScanDocs(ctx, named) {
-			if first && errors.Is(err, client.ErrBadRequest) && strings.Contains(err.Error(), unknownToRelease2) {
-				depot.ScanDocs(ctx, q)(yield)
-				return
-			} else if first = false; !yield(doc, err) {
-				return
-			}
-		}
-	}
-}
 
 // ErrLacksIncrements refuses to import a count at a site that has yet to get an increment which went into it.
 var ErrLacksIncrements = errors.New("the site lacks increments that the file's count includes, and would count them again if they came")
@@ -85,8 +64,6 @@ func (im *importer) lackingIncrements(ctx context.Context, lines []line) (keys [
 			return keys, err
 		}
 		return im.lackingIncrements(ctx, lines[half:])
-	} else if errors.Is(err, client.ErrBadRequest) {
-		return nil, fmt.Errorf("check the file's increments, which a site of release 2.0 cannot (use another, or --allow-behind): %w", err)
 	}
 	return records.Lacking, err
 }

@@ -3,7 +3,6 @@ package parent
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
@@ -74,7 +73,7 @@ func (p *Parent) proven(push wire.Push, i int) (_ wire.Op, awaited []causal.Dot,
 			}
 		}
 	}
-	unproven, asked := unshown.Beyond(made), i == 0 && (push.Vouching || push.Unblock) || p.asks.unanswered(push.Label(i))
+	unproven, asked := unshown.Beyond(made), i == 0 && (push.Vouching || push.Unblock)
 	for _, label := range unproven.Dots() {
 		r, _, err := p.receipt(label.Origin)
 		mayNeverCome := r.givenUp || label.Origin.Member() == push.Stream.Member()
@@ -115,39 +114,4 @@ func upTo(op wire.Op, limits map[causal.Origin]uint64) wire.Op {
 		w.Ancestry.Known = known
 	}
 	return op
-}
-
-const (
-	// asksMax is how often an edge is asked for one operation's vouchers, before it is taken to know of none. An answer may be lost.
-	asksMax = 4
-	// askedMax bounds the streams that are remembered.
-	askedMax = 4096
-)
-
-// asks counts the requests for vouchers, since an edge of release 2.0 never answers one.
-type asks struct {
-	mu      sync.Mutex
-	streams map[causal.Origin]ask
-}
-
-type ask struct{ operation, times uint64 }
-
-func (a *asks) note(label causal.Dot) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	last := a.streams[label.Origin]
-	if a.streams == nil || len(a.streams) == askedMax {
-		a.streams = map[causal.Origin]ask{}
-	}
-	if last.operation != label.Counter {
-		last.times = 0
-	}
-	a.streams[label.Origin] = ask{label.Counter, last.times + 1}
-}
-
-func (a *asks) unanswered(label causal.Dot) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	last := a.streams[label.Origin]
-	return last.operation == label.Counter && last.times >= asksMax
 }

@@ -68,7 +68,6 @@ type Parent struct {
 	canvass  canvass
 	registry registry
 	outages  outages
-	asks     asks
 	lost     lostDictionaries
 	turns    turns
 	tickets  atomic.Uint64

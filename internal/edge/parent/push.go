@@ -10,6 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -118,7 +119,6 @@ func (p *Parent) make(ctx context.Context, from sender, push wire.Push) (pushed 
 		if err != nil {
 			if unshown, _, _ := p.unshown(push.Ops[i], push.Stream); len(unshown) > 0 { // after an error, the next push asks
 				pushed.Unshown = &unshown
-				p.asks.note(push.Label(i))
 			}
 		}
 	}
@@ -297,7 +297,9 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 	if err != nil {
 		return nil, next, err
 	}
-	batch, err := p.draft(op, causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}, past.ended, lost)
+	by := causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}
+	by.ByLabel = p.r.Format().Level() == format.Current
+	batch, err := p.draft(op, by, past.ended, lost)
 	if err != nil {
 		return nil, next, err
 	}

@@ -168,8 +168,9 @@ func TestAnEdgeThatKnowsNoVouchersReplacesAWriteWhoseReceiptWasGivenUp(t *testin
 		y.quarry.PowerCut(0)
 		y.giveUpReceipts()
 		y.at(y.a).replace(wagon, "member")
-		for range 5 {
+		for _, vouching := range []bool{false, true} { // it is asked, and answers that it has none
 			push := wire.Push{Stream: wire.NewStream("van", 1), Home: y.a.ID, Clock: y.a.Clock(), First: 1, Ops: []wire.Op{{Writes: []wire.Write{write}}}}
+			push.Vouching = vouching
 			_, err := y.pushAsVan(y.a, push)
 			y.Must(err)
 		}
@@ -177,7 +178,7 @@ func TestAnEdgeThatKnowsNoVouchersReplacesAWriteWhoseReceiptWasGivenUp(t *testin
 	})
 }
 
-// An edge of release 2.0 has no vouchers.
+// An outbox that release 2.0 stored has no vouchers.
 func TestAnOperatorCanHaveAWriteMadeWithoutTheClaimThatItCannotProve(t *testing.T) {
 	story(t, func(y yard) {
 		y.atQuarry().put(wagon, "in service", "")

@@ -116,6 +116,7 @@ depot get wagon/8 && exit 1
 #> runbook.md: depot salvage
 until_says unsent at leeds get --docs wagon/8
 #> runbook.md: depot verify
+#> upgrade.md: depot cluster upgrade
 
 # With no other member to repair it, York gives up the records of a lost table.
 stop leeds && stop crewe && stop york
@@ -123,12 +124,10 @@ rm $(ls -S machines/york/data/store/*.sst | head -1)
 #> runbook.md: give-up
 test -d machines/york/data.damaged
 
-# A folder of release 1.1 is upgraded, and put back.
+# A folder of release 1.1 is upgraded.
 rm -r machines/york && mv "$OLD_YORK" machines/york
 ln -s "$(type -P depot)" depot
 #> upgrade.md: migrate --check
 start york
 until test -d machines/york/data/before-2.0 && curl -s http://127.0.0.1:7400/healthz; do sleep 0.1; done
 stop york
-#> upgrade.md: before-2.0
-says 'york can be migrated' depot migrate --check --dir machines/york
