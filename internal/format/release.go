@@ -17,6 +17,9 @@ const (
 // KnowsCurrent reports whether the release of that name can be raised to Current.
 func KnowsCurrent(release string) bool { return major(release) >= firstCurrent }
 
+// Earlier reports whether a name is that of a release which cannot.
+func Earlier(release string) bool { return major(release) != 0 && !KnowsCurrent(release) }
+
 // TooOld reports whether this release does not run beside the one of that name.
 func TooOld(release string) bool { return major(release) != 0 && major(release) < oldestPeer }
 

@@ -211,7 +211,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Leaving:  members.Leaving(self), NoneStays: members.NoneStays(), Removed: members.Removed(self) || disk.Removed,
 		Forced: disk.Forced || members.Forced(self),
 		Owing:  members.Owing(current.replica.Origins().With(view.Clock)), Reopened: members.Reopened(),
-		Holding: []string{}, Expired: []string{}, OtherProtocol: view.OtherProtocol, TooOld: tooOld(view.Peers),
+		Holding: []string{}, Expired: []string{}, OtherProtocol: n.stragglers(view), TooOld: tooOld(view.Peers),
 	}
 	f.Owes = !f.Forced && !current.gossip.HandedOver()
 	f.Wary = view.Wary

@@ -75,6 +75,18 @@ func levelOf(p replication.Peer) int {
 	return 0
 }
 
+// stragglers names the members that have refused this one's level, and those out of reach that would, by their last
+// reports. Most members never call a given straggler, and would otherwise blame the network.
+func (n *Node) stragglers(view replication.View) []string {
+	names := view.OtherProtocol
+	for _, p := range view.Peers {
+		if n.Format().Level() == format.Current && p.Hops == 0 && format.Earlier(p.Release) && !slices.Contains(names, p.Name) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
 // tooOld names the peers in reach that run a release which this one does not run beside.
 func tooOld(peers []replication.Peer) (names []string) {
 	for _, p := range peers {

@@ -84,8 +84,16 @@ func TestARaiseWaitsForEveryMembersReleaseUnlessItIsNamed(t *testing.T) {
 		wantError(c, "a misspelt name", a.Node().Upgrade([]string{old.Name, "nobody"}), node.ErrNoSuchMember)
 		s := a.Status().Format
 		check(c, s.InUse == format.Previous && slices.Equal(s.Awaits, []string{old.Name}), "the status has %+v", s)
+		c.Must(old.Stop())
+		c.Rounds(10)
+		check(c, !b.Says("protocol_mismatch"), "a member that could link is called a straggler")
 		c.Must(a.Node().Upgrade([]string{old.Name}))
 		awaitRaise(c, b)
+		check(c, b.Says("protocol_mismatch"), "a straggler that is down is not named")
+		old.Options.Version = "4.0.0"
+		old.Start()
+		awaitRaise(c, old)
+		c.Await("the end of the condition", 10, func() bool { return !b.Says("protocol_mismatch") })
 	})
 }
 
