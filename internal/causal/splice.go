@@ -250,7 +250,7 @@ func (s *Splicer) read(c *splicedChange, from, end int) bool {
 	if c.sums, c.offsets = c.sums[:0], c.offsets[:0]; flags&headerCounts != 0 {
 		c.sums, c.offsets = s.readCounts(&r, c.sums), s.readCounts(&r, c.offsets)
 	}
-	return r.at == end
+	return r.sound() && r.at == end
 }
 
 // append is Change.Append.

@@ -104,6 +104,7 @@ func TestSplicingDeclinesWhatItCannotDoExactly(t *testing.T) {
 		"a ban":              {overwrite(2).Append(nil)},
 		"a sum made again":   {sum(causal.Count{Dot: dot, Author: "\x00"}), sum(causal.Count{Dot: dot, Author: "\x00", Time: 9})},
 		"the largest amount": {sum(causal.Count{Dot: dot, Amount: causal.Amount{Low: 1 << 62}})},
+		"a nine-byte amount": {sum(causal.Count{Dot: dot, Amount: causal.Amount{Low: 1 << 56}})},
 		"a large value":      {large.Append(nil)},
 		"a change cut short": {sum(causal.Count{Dot: dot})[:5]},
 		"no bytes":           {nil},
