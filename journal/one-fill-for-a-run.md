@@ -26,6 +26,10 @@ Waits count from the last news, and a depot with a backlog makes news for the ot
 
 A lost machine used to excuse every value that was gone. Its schedule follows from the seed, so now it excuses only those of keys that it was due to edit.
 
+## The probes
+
+The probe of pauses was run beside the earlier one in C, on the same two cores for 30 s. It saw 32 pauses and 350 ms, against 30 and 315. The two cores' probes took 7% of a core between them.
+
 ## Small results
 
 One fetch from 200 machines has 335 kB for each. A run offers 39 million edits, and the busiest depot makes half a million of them.
@@ -38,11 +42,28 @@ But every schedule follows from the seed, so anybody can foretell which write an
 
 We thought of comparing hashes of the sets of replaced writes instead. Two concurrent edits replace the same write, so the sums would not match.
 
-## Two wrong figures
+## Three wrong figures
 
 - The least that was applied "past the knee" was 0.34 of the most, in a rehearsal with no collapse at all: the busiest depot's crews fell behind at the first step, and the fleet applied more at each later one. A step now counts as an overload only if it offers more than was ever applied.
 - An edit was blamed on its writer if half of the members took half as long as the last. That is true of any healthy edit, so the causes now compare delays beyond the usual.
+- After a surge, members that had everything seemed 0.3 s behind for good. Saves are counted by the second, and a burst within one was taken for the edits of a lost machine. Those are now judged against the end of the second.
 
 ## The fill
 
-`--share-tables` saves two copies of the first tables. It is off, since members then share cached pages. `report --wrong` is off, since a run that failed its audit has no figures.
+Each figure is of one run, on four cores of a machine so busy that the fill got about two. There are three members, each with 40 million documents and one index, in 4.2 GiB.
+
+| | seconds |
+| --- | --- |
+| writing the store | 92 |
+| building the index | 180, or 350 before builds kept enough work in hand for several cores |
+| two copies | 11 |
+| starting the members, and filling an edge | 27 |
+
+The first version gave the index's last flush a second before closing it. On a busy machine that dropped the flush, and each member built its index again. Now the seed opens the index until it opens ready.
+
+**Aged documents do not fit.** `--aged` gives a share of them 15 patches each, without increments, and keeps the dead parts of the patches that are left. Such a document takes 430 bytes and 78 µs to write, against 64 and 6 for a new one.
+So ageing them all would take 17 GB a member and 13 minutes of four cores, where three members have 32 GiB between them. A tenth adds 1.5 GB each. The default is none, and so the run still flatters compaction.
+
+The split's logs have 80 MiB, and it lasts 150 s. A half makes 1.9 million edits in that time, which would not fill 96 MiB if an edit took under 54 bytes of log.
+
+`field run --share-tables` saves two copies of the first tables. It is off, since members then share cached pages. `report --wrong` is off, since a run that failed its audit has no figures.

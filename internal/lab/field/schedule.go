@@ -39,7 +39,7 @@ type Schedule struct {
 	Recovery time.Duration `default:"120s" group:"The rising load" help:"How long the usual load then goes on."`
 
 	Restart       time.Duration `default:"40s" group:"The split" help:"A pause in the load, while the members restart."`
-	SplitLogLimit string        `default:"96MiB" group:"The split" help:"Their --log-limit from then on, for the split to outlast."`
+	SplitLogLimit string        `default:"80MiB" group:"The split" help:"Their --log-limit from then on, for the split to outlast."`
 	Lead          time.Duration `default:"25s" group:"The split" help:"Load between the restart and the split."`
 	Split         time.Duration `default:"150s" group:"The split" help:"How long you are to split the machines; 0 leaves that out."`
 	Healed        time.Duration `default:"125s" group:"The split" help:"How long the load goes on after the heal."`
