@@ -45,11 +45,14 @@ The origin checks that before it names the reference, and each receiver checks i
 - **The origin could ask its own index's follower.** But when followers lag everywhere, no edit would get terms, and edits without terms keep followers lagging. So the origin has a list of its own, which is filled as edits are applied.
 - **The origin need not check, since an edit waits for the versions in its record (R3).** An increment waits for nothing, and an expired member may lack a tombstone that the origin has trimmed.
 - **The floor can be the clock at the start.** A member that was killed or cut off has edits of its own that no reference covers until it has caught up, so its whole backlog would have been read. The floor now stays below every listed edit, and such edits stay listed.
+- **A restart's replay could just read.** It is up to 30 s of edits, and the slow disk's first run read 77,000 rows for it. A checkpoint now has a position and a clock from 8 to 16 s earlier, from which the list is filled again.
+  The first version of that left stray entries in 2 histories of 40: it asked the engine whether a key had a later edit, and the engine knows none from before its start.
 
 ## The checks
 
 `TestCarriedRowsLeaveEveryIndexAsItsDocumentsAre` runs four replicas through travelling contexts, partial deliveries, state deltas, power cuts, trimming past an expired member, changing declarations, edits with no terms, and a member at level 3.
-It compares every row and entry with the merged documents.
+It compares every row and entry with the merged documents. With each guard taken out in turn, seven were never missed by sixty histories, so six of those have tests and mutations of their own.
+The seventh leaves a document with a ban, a remaking or an unread patch to a read, and has no test.
 
 The argument needs equal clocks to mean equal data, which is false between the branches of a fork that nobody has found yet. A wrong old row would then leave a stray entry.
 So each scrub sums an index's entries, compares that with the digest that the rows have kept, and has the index built again if they differ.

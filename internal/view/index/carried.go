@@ -24,6 +24,9 @@ type carried struct {
 	// ahead has the keys whose rows were read at a later position than the follower's, and those positions.
 	// Such a row already has edits that are still to be followed.
 	ahead   map[uint32]uint64
+	aheadTo uint64 // the latest of those
+	// readTo is the same for any row that was saved before this start.
+	readTo  uint64
 	changes []change // of the edit in hand
 }
 
@@ -64,7 +67,10 @@ func (c *carried) covers(d causal.Dot) bool { return d.Counter <= c.seen.Get(d.O
 // noteAhead says that a key's rows have been read at a position that the follower has yet to reach.
 func (f *follower) noteAhead(key string, position uint64) {
 	c, hash := &f.carried, hashKey(key)
-	if c.ahead[hash] = max(c.ahead[hash], position); len(c.ahead) < aheadMax {
+	if c.aheadTo <= f.reached && len(c.ahead) > 0 {
+		c.ahead = map[uint32]uint64{}
+	}
+	if c.ahead[hash], c.aheadTo = position, position; len(c.ahead) < aheadMax { // moments only move on
 		return
 	}
 	maps.DeleteFunc(c.ahead, func(_ uint32, position uint64) bool { return position <= f.reached })
@@ -79,7 +85,7 @@ func (f *follower) take(e *causal.Edit, dot causal.Dot, position uint64, indexes
 	if named, touched, rows := splitTerms(e.Terms); touched != 0 {
 		r := c.window.reference(named)
 		taken = r != nil && r.within(c.covers) && c.window.unchanged(hash, r) &&
-			c.ahead[hash] < position && !f.queue.has(e.Key) && f.parseChanges(touched, rows, dot, indexes)
+			max(c.ahead[hash], c.readTo) < position && !f.queue.has(e.Key) && f.parseChanges(touched, rows, dot, indexes)
 		if taken {
 			f.applyChanges(e.Key, touched, position, indexes)
 			f.set.carriedEdits.Add(1)

@@ -152,3 +152,10 @@ func (s *Set) StepsThroughEntries() int {
 
 // ForgetReferences leaves the next that is announced as the only one for edits to name.
 func (s *Set) ForgetReferences() { s.annotator.window.references = nil }
+
+// FlushNow needs Paused. It saves the first index as far as that has come.
+func (s *Set) FlushNow(ctx context.Context) error {
+	ix := s.all()[0]
+	ix.flush()
+	return ix.tree.Await(ctx, ix.lastFlush)
+}

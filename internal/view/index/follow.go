@@ -34,6 +34,7 @@ type follower struct {
 	room    [roomEvents]engine.Event // for those
 	catalog *catalog                 // of the set's indexes, in their order
 	carried carried
+	rewinds rewinds
 
 	// These are empty between two steps.
 	run   *kv.Run
@@ -53,6 +54,9 @@ func (f *follower) restart() {
 		f.set.annotator.setCatalog(c)
 	}
 	if f.forget(); len(declarations) > 0 {
+		if old == nil {
+			f.rewindToSaved()
+		}
 		f.log = f.set.eng.SubscribeAfter(f.reached)
 		f.retain(false)
 	}
@@ -65,7 +69,9 @@ func (f *follower) restart() {
 func (f *follower) retain(full bool) {
 	needed := f.reached
 	for _, ix := range f.set.all() {
-		if !full || !ix.failed() { // one that has no room for its checkpoint is built again
+		if !full {
+			needed = min(needed, ix.saved().rewindTo())
+		} else if !ix.failed() { // one that has no room for its checkpoint is built again
 			needed = min(needed, ix.saved().Position)
 		}
 	}
@@ -217,8 +223,8 @@ func (f *follower) reread(e *edit, now *kv.Moment, rows []*lookup) {
 	key := e.Key
 	if last := f.set.eng.EditedAt(key); last > e.position { // the entries that it had in between are never listed
 		f.set.unsynced.noteAll(min(last, now.Position))
-		f.noteAhead(key, min(last, now.Position))
 	}
+	f.noteAhead(key, now.Position) // EditedAt knows nothing of the edits before this start
 	replace := func(doc *document.Document) {
 		for i := range rows {
 			next := rowOf(doc, rows[i].ix.Fields)

@@ -53,6 +53,7 @@ type checkpoint struct {
 	Decoded bool
 	// Removed counts the entries that have gone since they were last all rewritten.
 	Removed uint64
+	Rewind  *rewind `json:",omitempty"`
 }
 
 // An index is this member's copy of one, from its opening until it is dropped or fails.

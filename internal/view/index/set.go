@@ -303,11 +303,13 @@ func (s *Set) sweep(kept []*index) error {
 // tend flushes the indexes whose checkpoints are old, and lets the log drop what they have all saved. It needs the lock.
 func (s *Set) tend() {
 	full := len(s.all()) > 0 && s.eng.Volume().Full() // and then the log's room is wanted now
+	s.follower.advanceRewinds()
 	for _, ix := range s.all() {
 		if ix.unproven.Load() && !ix.failed() && ix.saved().Opening == ix.opening {
 			ix.unproven.Store(false)
 		}
-		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo || ix.unproven.Load()
+		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo || ix.unproven.Load() ||
+			!full && ix.rewindTo() == ix.Position && ix.saved().rewindTo() < ix.Position
 		if changed && !ix.failed() && (full || time.Since(ix.flushedAt) >= flushRounds*s.round) {
 			ix.flush()
 		}

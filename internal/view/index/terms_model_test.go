@@ -102,7 +102,7 @@ func (h *termsHistory) step() {
 	case roll < 800:
 		h.do(d, h.redeclare)
 	case roll < 900:
-		time.Sleep(time.Duration(h.random.IntN(300)) * time.Millisecond)
+		time.Sleep(time.Duration(h.random.IntN(300)+h.random.IntN(8)/7*5000) * time.Millisecond)
 	case roll < 950:
 		h.compare(d)
 	default:

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -16,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replica/replicatest"
+	"depotledger.example/depot/internal/view/index"
 )
 
 // withReference gives a test two depots that have 500 documents, an index, and a reference that covers them all.
@@ -200,4 +202,44 @@ func TestAStateDeltaEndsTheReferencesAtEitherEnd(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARestartFollowsTheEditsThatItHadNotSavedWithNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1, replicatest.Roomy)
+		d.fill(500)
+		d.declare("by-digit", "/digit")
+		time.Sleep(20 * time.Second)
+		d.announce()
+		d.flushIndexes()
+		for n := range 500 {
+			d.patch(fmt.Sprintf("%04d", n), `{"digit":"unsaved"}`)
+		}
+		d = d.crash()
+		if d.follow(); d.indexes.Edits() != (index.Edits{Carried: 500}) {
+			t.Errorf("the restart has followed %+v", d.indexes.Edits())
+		}
+	})
+}
+
+// The index saves a row that was read with an edit which it had yet to follow.
+func TestARestartDoesNotGiveARowAnEditThatItHasAlready(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDepot(t, 1, replicatest.Roomy)
+		d.fill(10)
+		d.declare("by-digit", "/digit")
+		time.Sleep(20 * time.Second)
+		d.indexes.Paused(func() {
+			d.indexes.NeverAnnounce()
+			d.patch("0001", `{"digit":{"$inc":1}}`)
+			d.announce()
+			for n := range 5000 { // more than one step of the follower's
+				d.patch("0002", fmt.Sprintf(`{"note":%d}`, n))
+			}
+			d.patch("0001", `{"digit":{"$inc":1}}`)
+			d.indexes.FollowOneStep()
+			must(t, d.indexes.FlushNow(t.Context()))
+		})
+		d.crash().follow()
+	})
 }
