@@ -64,13 +64,15 @@ type Ancestry struct {
 	// Hearsay are those of an edge's pending writes, which its view may lack. They only go on to a write's own list.
 	// In a salvage's copy they are the copies that it was made from, which no edge is sent.
 	Hearsay Ancestors
+	// Cited are a version's citations. No context has any, and no edge is sent them.
+	Cited Citations
 }
 
-// ancestryBytesMax bounds an encoded Ancestry that has only one of its lists, as a version's does.
-const ancestryBytesMax = 2 + AncestorsMax*(8+2*9)
+// ancestryBytesMax bounds an encoded Ancestry that has only one list of ancestors, as a version's does.
+const ancestryBytesMax = 2 + AncestorsMax*(8+2*9) + citationsBytesMax
 
-// Empty reports whether a has no ancestor.
-func (a Ancestry) Empty() bool { return len(a.Known)+len(a.Hearsay) == 0 }
+// Empty reports whether a has no ancestor or citation.
+func (a Ancestry) Empty() bool { return len(a.Known)+len(a.Hearsay)+len(a.Cited) == 0 }
 
 // AncestryOf returns what a reader learns from a record's versions, apart from those with some names, which it is not shown.
 func AncestryOf(versions []Version, leftOut DotSet) (all Ancestry) {
@@ -104,7 +106,11 @@ func (v *Version) AddAncestors(older ...Range) {
 
 // Append appends a's encoding to b.
 func (a Ancestry) Append(b []byte) []byte {
-	return codec.AppendList(codec.AppendList(b, a.Known, Range.append), a.Hearsay, Range.append)
+	b = codec.AppendList(codec.AppendList(b, a.Known, Range.append), a.Hearsay, Range.append)
+	if len(a.Cited) > 0 {
+		b = codec.AppendList(b, a.Cited, Citation.append)
+	}
+	return b
 }
 
 // Encode returns a as a context holds it.
@@ -119,16 +125,20 @@ func (a Ancestry) Encode() string {
 func ParseAncestry[S ~string | ~[]byte](data S) Ancestry {
 	if len(data) > 0 {
 		r := codec.NewReader([]byte(data))
-		if a := ReadAncestry(r); r.Done() == nil {
+		a := ReadAncestry(r)
+		if r.More() {
+			a.Cited = codec.ReadList(r, dotBytes+5, readCitation)
+		}
+		if r.Done() == nil && len(a.Cited) <= CitationsMax {
 			return a
 		}
 	}
 	return Ancestry{}
 }
 
-// ReadAncestry reads what Ancestry.Append wrote.
+// ReadAncestry reads what Ancestry.Append wrote of one that has no citations.
 func ReadAncestry(r *codec.Reader) Ancestry {
-	a := Ancestry{codec.ReadList(r, dotBytes+1, readRange), codec.ReadList(r, dotBytes+1, readRange)}
+	a := Ancestry{Known: codec.ReadList(r, dotBytes+1, readRange), Hearsay: codec.ReadList(r, dotBytes+1, readRange)}
 	if max(len(a.Known), len(a.Hearsay)) > AncestorsMax {
 		r.Fail()
 	}

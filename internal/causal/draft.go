@@ -34,6 +34,7 @@ type Draft struct {
 	uncut  DotSet
 	// joined has the spans in which the context's gaps have been closed, and present the versions that a new span must spare.
 	joined, present DotSet
+	inherited       Citations // of the unstable versions that it drops
 	err             error
 }
 
@@ -96,6 +97,9 @@ func (d *Draft) Drop(v *Version) {
 	effect := Drops
 	if v.Tombstone {
 		effect = DropsTombstone
+	}
+	if cited := CitationsIn(v.Author); len(cited) > 0 && !d.at.Stable(v.Dot) {
+		d.inherited = d.inherited.With(cited)
 	}
 	d.await(v, Awaited{Dot: v.Dot, Effect: effect, Stamp: v.Time})
 }
@@ -210,6 +214,9 @@ func (d *Draft) AwaitIncrements(offsets Counts) {
 // Awaits returns what the edit waits for.
 func (d *Draft) Awaits() []Awaited { return d.awaits }
 
+// Inherited returns the citations that the edit's version must make in place of those that it drops.
+func (d *Draft) Inherited() Citations { return d.inherited }
+
 // Replace is Drop, Ban or Leave, as a put or a delete of a plain value needs. It reports whether v is left with no value.
 // Any write clears its record's tombstones, since they have nothing left to lose.
 func (d *Draft) Replace(v *Version) (replaced bool) {
@@ -233,6 +240,7 @@ func (d *Draft) Replace(v *Version) (replaced bool) {
 
 // FinishValue fills in the causal part of a plain value's edit, and returns its answer.
 func (d *Draft) FinishValue(e *Edit) Answer {
+	e.Cite(Byline{}, d.inherited)
 	if e.Awaits = d.awaits; d.MayBan() {
 		e.Bans = d.Bans([]Scope{Everything}, func(s Scope) []Scope { return []Scope{s} })
 	}

@@ -27,7 +27,8 @@ type Edit struct {
 	Sums, Offsets Counts
 	// Carried are running sums that have dots of their own: those of an edge's stream, or of other edits that a salvage has found in a folder.
 	Carried Counts
-	// Author, unless it is empty, stands in for the batch's. Only a salvage sets it, whose batch has the writes of many.
+	// Author, unless it is empty, stands in for the batch's. A salvage sets it, whose batch has the writes of many,
+	// and so does an edit with ancestors or citations.
 	Author string
 	// Terms say what the edit does to the indexes. Only package index looks inside them, and no record keeps them.
 	// They are made at level 4 alone, and hold for no other edit than the one that they were made for.

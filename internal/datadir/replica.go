@@ -87,7 +87,10 @@ func (f *Folder) complete(opts replica.Options) replica.Options {
 	opts.FS, opts.Dir, opts.Format = f.opts.FS, f.opts.Dir, f.format
 	opts.Used, opts.Began = state.Used, state.Began
 	opts.ReadOnly, opts.AwaitsRoom, opts.Without = f.readOnly, f.full, f.without()
-	opts.Explained = func(o causal.Origin, began uint64) bool { return f.nodeState.Get().Explains(o, began) }
+	opts.Explained = func(o causal.Origin, began uint64) bool {
+		state := f.nodeState.Get()
+		return state.Replaced() || state.Explains(o, began)
+	}
 	return opts
 }
 

@@ -120,7 +120,7 @@ func (f *Folder) setAsideParts(in salvage.Source) (sources []salvage.Source) {
 	escrows, _, _ := replica.ReadEscrows(f.opts.FS, f.opts.Dir) // reading its store meets the same trouble
 	for _, e := range escrows {
 		sources = append(sources, salvage.Source{
-			Name: filepath.Join(in.Name, e.Name), Member: in.Member, Forked: in.Forked, Suspect: e.Suspect,
+			Name: filepath.Join(in.Name, e.Name), Member: in.Member, Forked: in.Forked, Suspect: e.ToSalvage(),
 			Store: f.path(e.Name), Dictionaries: f.path(replica.DictionariesDir),
 		})
 	}

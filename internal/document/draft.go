@@ -317,6 +317,7 @@ func (d *draft) replace() {
 	d.edit.Offsets = d.offsets()
 	d.kernel.AwaitIncrements(d.edit.Offsets)
 	d.edit.Awaits = d.kernel.Awaits()
+	d.edit.Cite(causal.Byline{}, d.kernel.Inherited())
 	if d.edit.Bans = d.thinnedBans; !d.kernel.MayBan() {
 		return
 	}

@@ -185,6 +185,7 @@ func (d *delivery) deliver(a *arrival) bool {
 		d.refused = err
 		return true // so that it leaves the parking
 	}
+	d.heedCitations(&a.Batch)
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
 		d.commit()
 	}

@@ -22,15 +22,44 @@ const (
 
 // An Escrow is a checkpoint of the store, taken before removals whose dots may stand for other edits here than they
 // did at the remover (R32). The removals go ahead, and a salvage can list what they should not have taken.
-// It lasts while it has a gap or a suspect.
+// It lasts while it has a gap, a doubt or a suspect.
 type Escrow struct {
 	Name string `json:"-"` // of its folder
 	// Clock is covered by the checkpoint.
 	Clock causal.Clock `json:"clock"`
 	// Gaps wait for the word of a keeper of hashes.
 	Gaps []HeadGap `json:"gaps,omitempty"`
-	// Suspect are dots that have been shown to stand for two edits, or may well do. They wait for a salvage.
+	// Doubts wait for a salvage, unless their heads turn up here.
+	Doubts []Doubt `json:"doubts,omitempty"`
+	// Suspect are the dots of the gaps that have proved to be forks. They wait for a salvage.
 	Suspect causal.DotSet `json:"suspect,omitempty"`
+}
+
+// A Doubt is some of this member's writes, and a head of their origin that it does not have, which a remover has cited.
+type Doubt struct {
+	Cited causal.Head
+	Dots  causal.DotSet
+}
+
+// ToSalvage returns the dots whose versions a salvage must compare with the cluster's.
+func (e Escrow) ToSalvage() causal.DotSet {
+	dots := slices.Clone(e.Suspect)
+	for _, d := range e.Doubts {
+		dots = append(dots, d.Dots...)
+	}
+	return causal.NewDotSet(dots...)
+}
+
+// needs returns the edits that a checkpoint must cover, so as to have every version that e concerns.
+func (e Escrow) needs() causal.Clock {
+	needs := causal.Clock{}
+	for _, gap := range e.Gaps {
+		needs.Raise(gap.Earlier.Dot)
+	}
+	for _, dots := range e.ToSalvage() {
+		needs.Raise(dots.Last())
+	}
+	return needs
 }
 
 // A HeadGap is this member's head of an origin and a peer's, when neither has the hashes between the two.
@@ -49,33 +78,26 @@ func (e Escrow) hasGap(gap HeadGap) bool {
 	return slices.ContainsFunc(e.Gaps, func(held HeadGap) bool { return held.Earlier == gap.Earlier })
 }
 
-// covers reports whether e has every version that other's gaps and suspects concern, and that is still in the store.
-func (e Escrow) covers(other Escrow) bool {
-	return !slices.ContainsFunc(other.Gaps, func(gap HeadGap) bool { return !e.Clock.Covers(gap.Earlier.Dot) }) &&
-		!slices.ContainsFunc(other.Suspect, func(dots causal.Range) bool { return !e.Clock.Covers(dots.Last()) })
+func (e Escrow) hasDoubt(d Doubt) bool {
+	return slices.ContainsFunc(e.Doubts, func(held Doubt) bool { return held.Cited == d.Cited && slices.Equal(held.Dots, d.Dots) })
 }
 
-// KeepInEscrow durably adds some gaps and suspects to an escrow that covers them, which it takes if there is none.
+// KeepInEscrow durably adds some gaps and doubts to an escrow that covers them, which it takes if there is none.
 // It does not wait for room on the disk.
 func (eng *Engine) KeepInEscrow(ctx context.Context, terms Escrow) error {
 	return eng.withEscrows(ctx, func(escrows []Escrow) error {
-		if i := slices.IndexFunc(escrows, func(e Escrow) bool { return e.covers(terms) }); i >= 0 {
+		needs := terms.needs()
+		if i := slices.IndexFunc(escrows, func(e Escrow) bool { return e.Clock.CoversAll(needs) }); i >= 0 {
 			e := escrows[i]
-			added := slices.DeleteFunc(terms.Gaps, e.hasGap)
-			if len(added)+len(terms.Suspect.Without(e.Suspect)) == 0 {
+			gaps, doubts := slices.DeleteFunc(terms.Gaps, e.hasGap), slices.DeleteFunc(terms.Doubts, e.hasDoubt)
+			if len(gaps)+len(doubts) == 0 {
 				return nil
 			}
-			e.Gaps, e.Suspect = slices.Concat(e.Gaps, added), e.Suspect.Union(terms.Suspect)
+			e.Gaps, e.Doubts = slices.Concat(e.Gaps, gaps), slices.Concat(e.Doubts, doubts)
 			return eng.saveEscrow(e)
 		}
-		terms.Name, terms.Clock = escrowPrefix+DrawOrigin(0).String(), causal.Clock{}
+		terms.Name, terms.Clock = escrowPrefix+DrawOrigin(0).String(), needs // some of whose origins may have been retired
 		terms.Clock.Join(eng.store.Progress().Clock)
-		for _, gap := range terms.Gaps {
-			terms.Clock.Raise(gap.Earlier.Dot) // its origin may have been retired
-		}
-		for _, dots := range terms.Suspect {
-			terms.Clock.Raise(dots.Last())
-		}
 		if eng.volume.Full() {
 			return ErrDiskFull
 		}
@@ -89,16 +111,17 @@ func (eng *Engine) KeepInEscrow(ctx context.Context, terms Escrow) error {
 	})
 }
 
-// SettleEscrow takes some gaps from an escrow, and adds some suspects. It removes one that is left with neither.
-func (eng *Engine) SettleEscrow(ctx context.Context, name string, closed []HeadGap, suspect causal.DotSet) error {
+// SettleEscrow takes from an escrow the gaps and doubts that closed has, and adds its suspects. It removes one that is left with none.
+func (eng *Engine) SettleEscrow(ctx context.Context, name string, closed Escrow) error {
 	return eng.withEscrows(ctx, func(escrows []Escrow) error {
 		i := slices.IndexFunc(escrows, func(e Escrow) bool { return e.Name == name })
 		if i < 0 {
 			return nil
 		}
 		e := escrows[i]
-		e.Gaps = slices.DeleteFunc(slices.Clone(e.Gaps), func(gap HeadGap) bool { return slices.Contains(closed, gap) })
-		if e.Suspect = e.Suspect.Union(suspect); len(e.Gaps)+len(e.Suspect) > 0 {
+		e.Gaps = slices.DeleteFunc(slices.Clone(e.Gaps), closed.hasGap)
+		e.Doubts = slices.DeleteFunc(slices.Clone(e.Doubts), closed.hasDoubt)
+		if e.Suspect = e.Suspect.Union(closed.Suspect); len(e.Gaps)+len(e.Doubts)+len(e.Suspect) > 0 {
 			return eng.saveEscrow(e)
 		}
 		eng.escrows.Store(nil)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/roster"
@@ -34,4 +35,17 @@ func (db *DB) checkMarks(ops []Op) error {
 		}
 	}
 	return nil
+}
+
+// citations returns those that the ops must make, by their indexes.
+func (db *DB) citations(ops []Op) (all map[int]causal.Citations) {
+	for i := range ops {
+		if cited := db.eng.Citations(&ops[i].Context); len(cited) > 0 {
+			if all == nil {
+				all = map[int]causal.Citations{}
+			}
+			all[i] = cited
+		}
+	}
+	return all
 }

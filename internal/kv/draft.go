@@ -68,6 +68,9 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 		p.edit.Contested = p.edit.Contested || req.Behind
 		b.Edits[i], answers[i] = p.edit, answer{p.answer(b.Dot(i)), p.siblings}
 		db.sealTerms(&b.Edits[i], frontier)
+		if e := &b.Edits[i]; !e.Versionless { // a draft knows what the version inherits, and not who writes it
+			e.Cite(causal.Byline{Name: req.Author}, req.cited[i].With(causal.CitationsIn([]byte(e.Author))))
+		}
 		if op.implied { // a retry will not have that context
 			answers[i].Answer = causal.Answer{Context: answers[i].To(op.Context), Whole: true}
 		}

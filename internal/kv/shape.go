@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -60,9 +61,9 @@ func quickShape(key string, record store.Record) shape {
 	s := shape{heads: causal.Record{Header: whole.Header, Versions: slices.Clone(whole.Versions)}, lengths: make([]int, len(whole.Versions))}
 	for i := range s.heads.Versions {
 		v := &s.heads.Versions[i]
-		if s.lengths[i], v.Value = wide.Length(v.Value), nil; v.Name() == v.Dot {
+		if s.lengths[i], v.Value = wide.Length(v.Value), nil; bytes.IndexByte(v.Author, 0) < 0 {
 			v.Author = nil
-		} else { // a context may have seen it by its label
+		} else { // a context may have seen it by its label, and a write may inherit its citations
 			v.Author = slices.Clone(v.Author)
 		}
 	}

@@ -67,6 +67,7 @@ type Request struct {
 	// Reauthorize, unless it is nil, refuses a request whose sender has lost rights while it waited.
 	Reauthorize func() error
 
+	cited map[int]causal.Citations // by the op's index; seldom any
 	begun bool
 	gaps  timegap.Gaps // in time, when it arrived
 	long  bool         // its patches are drafted before it takes the write lock
@@ -160,7 +161,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 		return nil, 0, err
 	}
 	req, met, unmet := db.checkPreconditions(ctx, &pace, req) // which a retry need not meet
-	unmet = cmp.Or(db.checkMarks(req.Ops), unmet)
+	unmet, req.cited = cmp.Or(db.checkMarks(req.Ops), unmet), db.citations(req.Ops)
 	for i := range req.Ops {
 		unmet = cmp.Or(req.Ops[i].Refusal, unmet)
 	}

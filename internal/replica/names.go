@@ -15,6 +15,7 @@ type (
 	Session          = engine.Session
 	Tally            = engine.Tally
 	Escrow           = engine.Escrow
+	Doubt            = engine.Doubt
 	HeadGap          = engine.HeadGap
 	ForkError        = engine.ForkError
 	Simulated        = engine.Simulated

@@ -142,6 +142,12 @@ func (k *record) unsureCounts(c *copyOf, mine *held, orLater bool) (paths []stri
 			}
 		}
 	}
+	for _, sum := range c.Sums { // an offset may be an amount of the other life's sum
+		offset := func(of causal.Counts) causal.Count { return of.Find(sum.Path, sum.Dot.Origin) }
+		if k.suspects.Has(sum.Dot) && offset(mine.Offsets).Dot.Counter > offset(c.Offsets).Dot.Counter {
+			paths = append(paths, sum.Path)
+		}
+	}
 	slices.Sort(paths)
 	return paths
 }

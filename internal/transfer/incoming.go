@@ -305,6 +305,9 @@ func (s *IncomingDelta) endRecord(key string, held bool) {
 func (s *IncomingDelta) stage(d *causal.Delta, held []causal.Version, own causal.Cover, more bool) error {
 	d.JoinInto(&s.change, held, own, causal.Cover{Clock: s.offered()})
 	for i := range s.change.Adds {
+		if err := s.eng.HeedCitations(s.eng.Context(), d.Key, &s.change.Adds[i]); err != nil {
+			return err
+		}
 		// No watermark would come for a retired origin's tombstone, which is stable already.
 		if v := &s.change.Adds[i]; v.Tombstone && s.Offer.Clock[v.Dot.Origin] > 0 {
 			s.enqueue(v.Dot, d.Key)

@@ -63,7 +63,7 @@ func (g *Guard) SettleEscrows(ctx context.Context, round time.Duration) {
 		}
 		var names Escrows
 		for _, e := range escrows {
-			if len(e.Suspect) > 0 {
+			if len(e.ToSalvage()) > 0 {
 				names.Suspect = append(names.Suspect, e.Name)
 			} else {
 				names.Unjudged = append(names.Unjudged, e.Name)
@@ -99,7 +99,10 @@ func (g *Guard) settle(ctx context.Context, e replica.Escrow) {
 			closed = append(closed, gap)
 		}
 	}
-	if ctx.Err() != nil || len(closed)+len(suspect.Without(e.Suspect)) == 0 {
+	// A disk that was only rolled back gets its lost edits from its peers, if they had left it.
+	unconfirmed := func(d replica.Doubt) bool { return g.Replica.Heads().Judge(d.Cited) != causal.Same }
+	confirmed := slices.DeleteFunc(slices.Clone(e.Doubts), unconfirmed)
+	if ctx.Err() != nil || len(closed)+len(confirmed)+len(suspect.Without(e.Suspect)) == 0 {
 		return
 	}
 	g.mu.Lock()
@@ -107,7 +110,7 @@ func (g *Guard) settle(ctx context.Context, e replica.Escrow) {
 		g.settled[gap.Earlier] = time.Now()
 	}
 	g.mu.Unlock()
-	_ = g.Replica.SettleEscrow(ctx, e.Name, closed, suspect) // the next poll tries again
+	_ = g.Replica.SettleEscrow(ctx, e.Name, replica.Escrow{Gaps: closed, Doubts: confirmed, Suspect: suspect}) // or the next poll does
 }
 
 // hasForked reports whether this member, or any salvage, has found a fork in an origin.

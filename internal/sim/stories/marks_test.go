@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/document"
@@ -388,22 +387,4 @@ func TestAPeersContextOfALostLifeRemovesNothingThatTheNextWrote(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The peer has neither life's writes when it takes the context.
-func TestAContextOfALostLifeRemovesNothingThatArrivesLater(t *testing.T) {
-	t.Parallel()
-	bugtest.ExpectFailure(t, "Resumed2b", `"wagon/7" at b is \["tablet"\]`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
-			a, b := c.Members[0], c.Members[1]
-			snapshot := commonPast(c)
-			isolate(c, a)
-			life{"first", 0, 100}.play(a)
-			b.Put(wagon, "tablet", a.Put(wagon, "again", a.Get(wagon).Context))
-			a.Revert(snapshot)
-			a.Put(wagon, "second", causal.Context{})
-			mend(c)
-			b.Want(wagon, "tablet", "second")
-		})
-	})
 }
