@@ -44,6 +44,23 @@ func (cited Citations) With(older Citations) Citations {
 	return cited
 }
 
+// of returns the heads that some bans rest on. A context that passes those bans on has no other head for them.
+func (cited Citations) of(bans Bans) (heads []Head) {
+	for _, c := range cited {
+		if bans.Concern(c.Origin) && len(heads) < BranchesMax {
+			heads = append(heads, c.Head)
+		}
+	}
+	return heads
+}
+
+// Concern reports whether the bans may take a version of an origin by its dot or its stamp.
+func (bans Bans) Concern(o Origin) bool {
+	return slices.ContainsFunc(bans, func(b Ban) bool {
+		return b.Dots.Last(o) > 0 || slices.ContainsFunc(b.Until, func(d Deadline) bool { return d.Origin == o })
+	})
+}
+
 // Citations returns those that a write with c must make: a head for each origin of which c may have seen an edit that was
 // not stable, unless the replica confirms that head.
 func (c *Context) Citations(confirms func(Head) bool) (cited Citations) {
@@ -53,8 +70,8 @@ func (c *Context) Citations(confirms func(Head) bool) (cited Citations) {
 			common = c.Needs[i].Counter
 		}
 		counted := func(count Count) bool { return count.Dot.Origin == head.Origin && count.Dot.Counter > common }
-		unstable := c.Seen.Last(head.Origin) > common || c.Horizon.Floor != 0 || len(c.Bans) > 0 || c.Summary != "" ||
-			slices.ContainsFunc(c.Counts, counted)
+		unstable := c.Seen.Last(head.Origin) > common || c.Horizon.Floor != 0 || c.Summary != "" ||
+			c.Bans.Concern(head.Origin) || slices.ContainsFunc(c.Counts, counted)
 		if head.Digest != 0 && head.Counter > common && unstable && !confirms(head) {
 			cited = cited.With(Citations{{Head{head.Dot, Hash(head.Digest.Short())}, common}})
 		}

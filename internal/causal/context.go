@@ -82,9 +82,10 @@ func (c Context) Empty() bool {
 type Reading struct {
 	shown         DotSet
 	except        DotSet
-	remade        []Range // the labels of the remakings that are shown
-	spared        []Range // the labels that are left out
-	sparedStreams int     // how many ranges those took when they were last joined
+	remade        []Range   // the labels of the remakings that are shown
+	spared        []Range   // the labels that are left out
+	sparedStreams int       // how many ranges those took when they were last joined
+	cited         Citations // in the versions, shown or not
 }
 
 // exceptRangesMax keeps the context of a partial read within some tens of kilobytes. Past it, one range spans all that
@@ -93,7 +94,7 @@ const exceptRangesMax = 4096
 
 // Show notes a version that the reader is given, or a tombstone.
 func (r *Reading) Show(v *Version) {
-	r.shown = r.shown.extend(UpTo(v.Dot))
+	r.shown, r.cited = r.shown.extend(UpTo(v.Dot)), r.cited.With(CitationsIn(v.Author))
 	if label, remade := making(v.Author); remade && !v.Tombstone {
 		r.remade = append(r.remade, Only(label))
 	}
@@ -102,6 +103,7 @@ func (r *Reading) Show(v *Version) {
 // LeaveOut notes a version that the reader is not given.
 func (r *Reading) LeaveOut(v *Version) {
 	r.leaveOut(v.Dot)
+	r.cited = r.cited.With(CitationsIn(v.Author))
 	if label := v.Name(); label != v.Dot {
 		r.spared = append(r.spared, Only(label))
 	}
@@ -156,6 +158,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	}
 	// Release 2.0 may have copied a context's abridged bans into the record, where they mean nothing.
 	c := Context{Seen: NewDotSet(tops...), Except: r.except, Bans: h.Bans.spelled().toCome(f, noOrigin).abridged()}
+	c.Branches = r.cited.of(c.Bans)
 	if partial {
 		c.Firsts = c.Bans.At(Everything).Firsts
 		c.Bans = c.Bans.WithoutFirsts(func(Dot) bool { return true })

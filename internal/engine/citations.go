@@ -23,14 +23,15 @@ func (eng *Engine) Citations(c *causal.Context) causal.Citations {
 	})
 }
 
-// refuted returns the citations in a version's byline that are of another life of this member, or may be.
+// refuted returns the citations in a version's byline that are of another branch than the replica holds, or of a life of this
+// member that it may have lost.
 // The caller must have entered the engine.
 func (eng *Engine) refuted(author []byte) (refuted causal.Citations) {
 	if bytes.IndexByte(author, 0) < 0 { // as it is in nearly every version
 		return nil
 	}
 	for _, c := range causal.CitationsIn(author) {
-		if c.Origin.Member() != eng.opts.Member || !eng.marks.ofOtherLife(c.Head) {
+		if !eng.marks.ofOtherLife(c.Head) {
 			continue
 		}
 		if eng.heads.judge(c.Head) == causal.Forked || eng.marks.mayHaveReused(c.Origin, 0, eng.origins.With(eng.Clock())) {
@@ -40,8 +41,8 @@ func (eng *Engine) refuted(author []byte) (refuted causal.Citations) {
 	return refuted
 }
 
-// HeedCitations comes before a peer's version of a key is added by a state delta. If that cites another life of this member,
-// it keeps the writes of this life that the removal may take in escrow. The caller must have entered the engine.
+// HeedCitations comes before a peer's version of a key is added by a state delta. If that cites another branch,
+// it keeps the writes that the removal may take in escrow. The caller must have entered the engine.
 func (eng *Engine) HeedCitations(ctx context.Context, key string, v *causal.Version) error {
 	return eng.escrowDoubted(ctx, key, eng.refuted(v.Author))
 }

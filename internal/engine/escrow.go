@@ -35,7 +35,7 @@ type Escrow struct {
 	Suspect causal.DotSet `json:"suspect,omitempty"`
 }
 
-// A Doubt is some of this member's writes, and a head of their origin that it does not have, which a remover has cited.
+// A Doubt is some writes, and a head of their origin that the replica does not have, which a remover has cited.
 type Doubt struct {
 	Cited causal.Head
 	Dots  causal.DotSet

@@ -27,6 +27,8 @@ const (
 	hashLifeMin = 7 * 24 * time.Hour
 	// pruneEvery spaces out the passes over that table, unless it grows fast.
 	pruneEvery = time.Hour
+	// forkHold lets the members of one branch refill, which ends the fork, and leaves the operator time to salvage them.
+	forkHold = 24 * time.Hour
 	// RecentEntries is a reach for JudgeByLog that takes some milliseconds.
 	RecentEntries = 1 << 16
 )
@@ -40,6 +42,7 @@ const (
 type Heads struct {
 	eng       *Engine
 	unchecked atomic.Pointer[causal.Clock]
+	forkedAt  atomic.Pointer[time.Time]
 	prunedAt  time.Time // housekeeping's
 }
 
@@ -65,6 +68,16 @@ func (h *Heads) SetUnchecked(heads []causal.Head) {
 		clock.Raise(head.Dot)
 	}
 	h.unchecked.Store(&clock)
+}
+
+// NoteFork has the log keep stable edits too for forkHold, as far as it has room.
+// Until a salvage has run, only the log may have a write that the other branch has removed.
+func (h *Heads) NoteFork() { h.forkedAt.Store(new(time.Now())) }
+
+// holdsLog reports whether a fork has been found within forkHold.
+func (h *Heads) holdsLog() bool {
+	at := h.forkedAt.Load()
+	return at != nil && time.Since(*at) < forkHold
 }
 
 // trusted returns what a finding is worth, for a head that the replica has gone past.

@@ -70,9 +70,14 @@ func (eng *Engine) isLeftBehind(c causal.Context) bool {
 	})
 }
 
-// Provenance returns that of a context whose mark is set. carried are the branches of the
+// Provenance returns that of a context whose mark is set, and which has only the branches that its bans rest on. carried are the branches of the
 // context that it was made from, which stand for the origins of which that had seen more than the replica has.
 func (eng *Engine) Provenance(c *causal.Context, carried []causal.Head) (p causal.Provenance) {
+	for _, head := range c.Branches {
+		if len(p.Branches) < causal.BranchesMax && !slices.Contains(p.Branches, head) {
+			p.Branches = append(p.Branches, head)
+		}
+	}
 	if p.LeftBehind = eng.leftBehind(); c.Mark.Counter > 0 {
 		p.Began = eng.opts.Began
 	}
@@ -85,7 +90,7 @@ func (eng *Engine) Provenance(c *causal.Context, carried []causal.Head) (p causa
 			} else if stable && seen.Origin == c.Mark.Origin { // only the issuer can have lost that edit, and it checks the mark
 				continue
 			}
-			if head := eng.branchOf(seen.Last(), carried); head.Digest != 0 && !vouchesNoMore(head, c.Mark) {
+			if head := eng.branchOf(seen.Last(), carried); head.Digest != 0 && !vouchesNoMore(head, c.Mark) && !slices.Contains(p.Branches, head) {
 				p.Branches = append(p.Branches, causal.Head{Dot: head.Dot, Digest: causal.Hash(head.Digest.Short())})
 			}
 		}
@@ -129,7 +134,11 @@ func (eng *Engine) checkBranches(key string, c causal.Context) error {
 			began = c.Began
 		}
 		if eng.marks.mayHaveReused(head.Origin, began, eng.origins.With(eng.Clock())) {
-			if err := eng.checkUnstable(key, head.Origin, c.Seen); err != nil {
+			covered := c.Seen
+			if c.Bans.Concern(head.Origin) {
+				covered = covered.Union(causal.DotSet{causal.UpTo(head.Dot)})
+			}
+			if err := eng.checkUnstable(key, head.Origin, covered); err != nil {
 				return err
 			}
 		}

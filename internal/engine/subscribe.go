@@ -197,6 +197,9 @@ func (eng *Engine) TrimLog(keepAfter uint64, flush bool) {
 	for _, after := range eng.retained.Range {
 		keepAfter = min(keepAfter, after.(uint64))
 	}
+	if eng.heads.holdsLog() && !eng.volume.Full() {
+		keepAfter = 0
+	}
 	eng.log.KeepAfter(keepAfter)
 	if stable := eng.Watermark(); !eng.damage.Any() {
 		eng.log.Trim(stable, flush)

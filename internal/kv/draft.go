@@ -79,6 +79,10 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 		if !answers[i].Whole {
 			written.Seen = written.Seen.Union(op.Context.Seen)
 		}
+		for _, cited := range causal.CitationsIn([]byte(b.Edits[i].Author)) { // the answer still covers what those name
+			written.Branches = append(written.Branches, cited.Head)
+		}
+		written.Branches = append(written.Branches, answers[i].Branches...)
 		answers[i].Provenance = db.eng.Provenance(&written, op.Context.Branches)
 		if i > 0 { // the retry's record has it once, in the first answer
 			answers[i].Began = 0

@@ -117,6 +117,9 @@ func (i Item) First(n int) Item {
 		issued := i.Context
 		i.Context = reading.Context(&i.shown.Header, i.frontier)
 		i.Context.Mark, i.Context.Epoch, i.Context.Witnesses = issued.Mark, issued.Epoch, issued.Witnesses
+		if len(issued.Branches) == 0 { // it has yet to be issued
+			issued.Branches = i.Context.Branches
+		}
 		i.Context.Provenance = issued.Provenance
 		if i.Partial {
 			i.Context = i.Context.Showing(i.shown.Siblings()[:values])

@@ -80,11 +80,16 @@ func (req *Request) Begin(gaps *timegap.Watch) {
 	}
 }
 
-// seen yields what each op's context has seen.
+// seen yields what each op's context has seen, or bans.
 func (req *Request) seen(yield func(causal.DotSet) bool) {
 	for i := range req.Ops {
 		if !yield(req.Ops[i].Context.Seen) {
 			return
+		}
+		for _, ban := range req.Ops[i].Context.Bans {
+			if !yield(ban.Dots) {
+				return
+			}
 		}
 	}
 }

@@ -98,6 +98,28 @@ func (s Salvager) Records(from string, use func(*store.Records, *causal.Frontier
 	return err
 }
 
+// Batches yields those in the log that can be read. Some may come twice.
+func (s Salvager) Batches() iter.Seq2[*causal.Batch, error] {
+	return func(yield func(*causal.Batch, error) bool) {
+		if err := s.r.Enter(); err != nil {
+			yield(nil, err)
+			return
+		}
+		defer s.r.Leave()
+		for entries, err := range s.r.Log().Pass(s.r.Log().Oldest) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, e := range entries {
+				if b, err := causal.ParseBatch(e.Batch); !e.Hole() && err == nil && !yield(&b, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Amend is kv.DB.Amend.
 func (s Salvager) Amend(ctx context.Context, edits []causal.Edit, check func() error) error {
 	return s.r.db.Amend(ctx, edits, check)

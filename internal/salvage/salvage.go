@@ -39,6 +39,8 @@ type Replica interface {
 	Declare(ctx context.Context, fact roster.Fact) error
 	// Records calls use with a walk from a key on, and a frontier that is no later than the walk.
 	Records(from string, use func(*store.Records, *causal.Frontier) error) error
+	// Batches yields those in its log that can be read. Some may come twice.
+	Batches() iter.Seq2[*causal.Batch, error]
 	// Amend makes one batch of some edits, whose values are decoded, unless check refuses that between two edits.
 	Amend(ctx context.Context, edits []causal.Edit, check func() error) error
 	// Install is Amend for any number of edits, in key order. They spread as a state delta.
@@ -54,7 +56,8 @@ type Replica interface {
 type Observer interface {
 	// Progress is called often.
 	Progress(Progress) error
-	// List is given each line of the list: the keys in doubt in order, and then those that are held back with them.
+	// List is given each line of the list: the keys in doubt in order, then those that are held back with them,
+	// and then the writes that an edit of the other branch has removed.
 	List(Line) error
 }
 
@@ -164,7 +167,7 @@ func Run(ctx context.Context, opts Options) (_ Report, err error) {
 	}()
 	for _, step := range []func() error{
 		r.openFolders, r.findSuspects, r.sortLogs, r.supplyDictionaries, r.claim, r.fence, r.readReceipts, r.findUnlogged, r.findGaps, r.sortPatches,
-		r.compare, r.holdBack, r.enterDeclarations, r.write, r.recordWithheld,
+		r.compare, r.holdBack, r.listCrossed, r.enterDeclarations, r.write, r.recordWithheld,
 	} {
 		if err := step(); err != nil {
 			return r.report, err

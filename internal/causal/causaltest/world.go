@@ -69,9 +69,11 @@ type World struct {
 	clients         []map[string]held
 	drawer          map[string][]held
 
-	histories map[string]*History
-	batches   Batches
-	reached   map[string]int
+	histories  map[string]*History
+	batches    Batches
+	reached    map[string]int
+	cited      int          // how many citations have been made
+	everStable causal.Clock // at any depot
 	// Trace has a line for each step.
 	Trace []string
 }
@@ -80,7 +82,7 @@ type World struct {
 func NewWorld(seed uint64, kind Kind, reached map[string]int) *World {
 	w := &World{
 		Rand: rand.New(rand.NewPCG(seed, 1)), kind: kind, reached: reached,
-		drawer: map[string][]held{}, histories: map[string]*History{},
+		drawer: map[string][]held{}, histories: map[string]*History{}, everStable: causal.Clock{},
 	}
 	w.expiry, w.restores, w.wrongClocks, w.calm, w.partials = w.oneIn(2), w.oneIn(3), w.oneIn(2), w.oneIn(2), w.oneIn(2)
 	w.keys, w.msPerTick = []string{"axle", "brake"}[:1+w.IntN(2)], w.Int64N(3)
@@ -233,6 +235,7 @@ func (w *World) write(d *Depot, client map[string]held) error {
 		} else if err != nil {
 			return fmt.Errorf("%s is sound, and refuses %.80q with %+v: %w", d.Origin, op.Text, op.Context, err)
 		}
+		w.cite(&e)
 		ops, edits, answers = append(ops, op), append(edits, e), append(answers, answer)
 	}
 	b := d.Make(edits...)
@@ -322,6 +325,7 @@ func (w *World) stabilize(d *Depot) {
 		}
 	}
 	d.Watermark.Join(least)
+	w.everStable.Join(least)
 	w.log(d, "raises its watermark to %v", d.Watermark)
 }
 
@@ -354,6 +358,8 @@ func (w *World) check(d *Depot, thorough bool) error {
 			return fmt.Errorf("%s at %s: %w", key, d.Origin, err)
 		} else if !thorough {
 			continue
+		} else if err := w.checkCitations(d, key); err != nil {
+			return err
 		}
 		var replayed causal.Change
 		for _, b := range w.batches {
@@ -388,6 +394,7 @@ func (w *World) heal() error {
 	}
 	for _, d := range w.depots {
 		d.Watermark.Join(d.Clock)
+		w.everStable.Join(d.Clock)
 		for _, key := range w.keys {
 			d.Rewrite(key, w.kind.Collapse(d.Record(key), d.Frontier()))
 			d.Compact(key)

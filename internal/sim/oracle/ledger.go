@@ -23,8 +23,6 @@ type Write struct {
 	// origin. A salvaged write may fail to remove another, if that is suspect, or a suspect one has removed it.
 	// If its key was only Listed, it may have no effect but to be in the list.
 	Salvaged, Suspect, Listed bool
-	// Exposed says that a context or an edit of another life may have removed its value (Resumed2b, Thaw1). Its own removals still count.
-	Exposed bool
 }
 
 // CheckWritten judges a read at any time: it shows only what was written to its key.
@@ -49,7 +47,7 @@ func (l *Ledger) CheckFinal(key string, shown, listed []string) error {
 			return later.Sure && !later.Listed && !(later.Salvaged && suspected) && saw(later)
 		}
 		switch at := slices.Index(shown, w.Value); {
-		case at < 0 && w.Sure && !w.Exposed && !(w.Listed && slices.Contains(listed, w.Value)) && !slices.ContainsFunc(l.Writes, saw):
+		case at < 0 && w.Sure && !((w.Listed || w.Suspect) && slices.Contains(listed, w.Value)) && !slices.ContainsFunc(l.Writes, saw):
 			return fmt.Errorf("%s has lost %.12q, made as %s, which no writer had seen", key, w.Value, w.Dot)
 		case at < 0:
 		case slices.Contains(shown[at+1:], w.Value):

@@ -151,8 +151,6 @@ type reverts struct {
 	reverted bool          // at least once
 	spoiled  bool          // some bit has been flipped
 	counted  *replica.Item // a read of the counter
-	// branched has the writes that the machine has acknowledged since the snapshot, in any life.
-	branched []*oracle.Write
 }
 
 // A sighting is a context, and the values that came with it.
@@ -167,7 +165,6 @@ type making struct {
 	at       *depot
 	began    time.Time
 	sighting sighting
-	judged   bool // its member had a hash with which to compare what that read had seen of the machine
 }
 
 func (r *reverts) snapshot(d *depot) {
@@ -317,13 +314,7 @@ func (r *reverts) read(v visit, key string) (seen sighting, ok bool) {
 
 func (r *reverts) write(v visit, w *oracle.Write, op replica.Op, seen sighting) {
 	r.mu.Lock()
-	taken := r.taken
-	r.mu.Unlock()
-	judged := taken != nil && slices.ContainsFunc(append(slices.Clip(seen.context.Branches), seen.context.Mark), func(h causal.Head) bool {
-		return h.Origin == taken.Origin() && h.Counter >= seen.context.Seen.Last(h.Origin) && v.node.Replica().Heads().Judge(h) >= causal.Same
-	})
-	r.mu.Lock()
-	r.ledger.Writes, r.made[w] = append(r.ledger.Writes, w), making{v.depot, time.Now(), seen, judged}
+	r.ledger.Writes, r.made[w] = append(r.ledger.Writes, w), making{v.depot, time.Now(), seen}
 	r.mu.Unlock()
 	ctx, cancel := r.patience()
 	defer cancel()
@@ -337,7 +328,6 @@ func (r *reverts) write(v visit, w *oracle.Write, op replica.Op, seen sighting) 
 	default:
 		if w.Sure, w.Dot = true, results[0].Dot; v.depot == r.machine {
 			r.since[w] = v.node.Replica().Heads().Of(causal.Clock{w.Dot.Origin: 1})
-			r.branched = append(r.branched, w)
 		}
 	}
 }
@@ -397,6 +387,27 @@ func (r *reverts) salvage(members []*sim.Member) {
 	}
 }
 
+// salvageEscrows is the operator again, at each member that keeps an escrow for a salvage.
+func (r *reverts) salvageEscrows(members []*sim.Member) {
+	r.Rounds(sim.ConvergeRounds) // for the keepers to judge each gap
+	for _, m := range members {
+		if !says(m, "writes_in_escrow") {
+			continue
+		} else if !r.reverted {
+			r.fail("%s says writes_in_escrow, and no machine has been reverted", m)
+		}
+		r.count(Escrow)
+		got := m.Salvage()
+		r.salvaged.Lines = append(r.salvaged.Lines, got.Lines...)
+		for w, made := range r.made {
+			w.Suspect = w.Suspect || w.Dot.Origin == r.taken.Origin() && slices.Contains(got.Values(w.Key), w.Value)
+			if w.Amount != 0 && made.at == r.machine || w.Amount < 0 { // the machine's sum, and the set that took from it
+				w.Listed = w.Listed || got.Lists(strings.TrimPrefix(w.Key, document.Prefix))
+			}
+		}
+	}
+}
+
 func says(m *sim.Member, code string) bool {
 	return slices.ContainsFunc(m.Status().Conditions, func(c health.Condition) bool { return c.Code == code })
 }
@@ -412,31 +423,6 @@ func (r *reverts) leftBranch(m *sim.Member, peers []*sim.Member) bool {
 	})
 }
 
-// excuseOpenBugs lets a write that the machine made after its snapshot be lost in two ways, each of which is an open bug.
-func (r *reverts) excuseOpenBugs() {
-	for _, w := range r.branched {
-		w.Exposed = r.reverted && w.Dot.Origin == r.taken.Origin() && (r.metUnjudgedContext(w) || r.twinWasReplaced(w))
-	}
-}
-
-// metUnjudgedContext is Resumed2b: another member than the machine took a context that names a write's dot, and had no hash to compare it with.
-func (r *reverts) metUnjudgedContext(w *oracle.Write) bool {
-	return slices.ContainsFunc(r.ledger.Writes, func(remover *oracle.Write) bool {
-		made := r.made[remover]
-		return remover.Key == w.Key && made.at != r.machine && !made.judged && made.sighting.context.Seen.Has(w.Dot)
-	})
-}
-
-// twinWasReplaced is Thaw1: another life gave the same dot to the same key, and an edit of another origin replaced that write.
-func (r *reverts) twinWasReplaced(w *oracle.Write) bool {
-	return slices.ContainsFunc(r.branched, func(twin *oracle.Write) bool {
-		return twin != w && twin.Dot == w.Dot && twin.Key == w.Key && slices.ContainsFunc(r.ledger.Writes, func(remover *oracle.Write) bool {
-			sawDelete := twin.Value == "" && r.made[remover].sighting.context.Seen.Has(twin.Dot)
-			return remover.Key == w.Key && remover.Dot.Origin != w.Dot.Origin && (sawDelete || slices.Contains(remover.Saw, twin.Value))
-		})
-	})
-}
-
 func sameHeads(a, b *sim.Member) bool {
 	has := func(m, other *sim.Member) bool {
 		return !slices.ContainsFunc(other.Node().Replica().Heads().Of(other.Clock()), func(h causal.Head) bool {
@@ -448,8 +434,8 @@ func sameHeads(a, b *sim.Member) bool {
 
 // audit demands that the members show the same, and that the writes of both lives are in that or in the salvage's list.
 func (r *reverts) audit(members []*sim.Member) {
+	r.salvageEscrows(members)
 	r.Converge(members...)
-	r.excuseOpenBugs()
 	m := members[0]
 	for i := range r.schedule.Load.Keys {
 		if err := r.ledger.CheckFinal(keyName(i), m.Values(keyName(i)), r.salvaged.Values(keyName(i))); err != nil {

@@ -69,6 +69,8 @@ const (
 
 	// Only Reverting schedules reach this.
 	Fork Path = "schedules in which a fork was salvaged"
+	// Escrow is reached only by those too.
+	Escrow Path = "escrows that were salvaged"
 	// LifeRecovered is reached only by TroubledReverts.
 	LifeRecovered Path = "second lives whose log was set aside"
 
@@ -97,7 +99,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, LifeRecovered, ExactDocument, QueryCompared, IndexBuilding, LackedStable, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, Escrow, LifeRecovered, ExactDocument, QueryCompared, IndexBuilding, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()

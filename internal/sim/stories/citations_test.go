@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/causal/causaltest"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -142,4 +144,38 @@ func TestOnlyACarriedContextIsCitedAndOnlyAtLevel4(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A read at the peer passes the lost life's ban on, before the machine has heard of the write that cites it.
+func TestABanOfALostLifeThatAReadPassesOnRemovesNothingAtTheMachine(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 2}, func(c *sim.Cluster) {
+		a, b := c.Members[0], c.Members[1]
+		snapshot := commonPast(c)
+		isolate(c, a)
+		life{"first", 0, 100}.play(a)
+		answer := b.Put(wagon, "tablet", a.Put(wagon, "again", a.Get(wagon).Context))
+		a.Revert(snapshot)
+		a.Put(wagon, "second", causal.Context{})
+		for _, seen := range []causal.Context{b.Get(wagon).Context, answer} {
+			op := replica.Op{Key: wagon, Delete: true, Context: causaltest.Carried(seen)}
+			wantError(c, "a delete at the machine", tryOp(c, a, op), replica.ErrOtherLife)
+		}
+	})
+}
+
+// The machine's disk holds the life that the context has seen, so only a holder of the other can tell.
+func TestAContextThatIsCarriedToAHolderOfTheOtherBranchLosesNothing(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, left, right := abc(c)
+		twoHalves(c, [2]life{{"first", 0, 100}, {"second", 30, 20}}, [2][]*sim.Member{{left}, {right}})
+		a.Start()
+		left.Put(wagon, "tablet", a.Put(wagon, "later", a.Get(wagon).Context))
+		left.Want(wagon, "tablet")
+		c.Heal()
+		c.Rounds(sim.ConvergeRounds)
+		got := c.Salvage(left, a, right)
+		check(c, slices.Contains(got.Values(wagon), "first"), "it lists %q", got.Values(wagon))
+	})
 }

@@ -1,38 +1,58 @@
 package stories
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
-	"depotledger.example/depot/internal/bugtest"
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/sim"
 )
 
 // Both lives give one dot to one key. The removal is handed to late as a link would push it, ahead of the version that it waits for.
 func TestAnEditThatReplacedAWriteOfOneLifeLeavesTheOthersWrite(t *testing.T) {
 	t.Parallel()
-	bugtest.ExpectFailure(t, "Thaw1", `the second life's write is neither shown nor listed`, func(t *testing.T) {
-		sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
-			a, left, right, late := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
-			twoHalves(c, [2]life{{"first", 0, 100}, {"second", 0, 20}}, [2][]*sim.Member{{left}, {right}})
-			log := left.Node().Replica().Log()
-			cursor := log.From(log.Head() + 1)
-			left.Put(wagon, "over the first", left.Get(wagon).Context)
-			entries, err := cursor.Next()
-			c.Must(err)
-			_, err = late.Node().Replica().Deliver(c.T.Context(), [][]byte{entries[0].Batch})
-			c.Must(err)
-			c.Net.Mend(late, right)
-			c.Net.Mend(a, right)
-			a.Start()
-			c.Rounds(2 * sim.ConvergeRounds)
-			for _, m := range c.Members {
-				m.Backup() // which flushes, so that the salvage takes no record from a log
-			}
-			c.Heal()
-			c.Rounds(sim.ConvergeRounds)
-			listed := c.Salvage(left, a, right, late).Values(wagon)
-			check(c, slices.Contains(append(listed, left.Values(wagon)...), "second"), "the second life's write is neither shown nor listed")
+	for _, s := range []struct{ patched, secondKept bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprintf("%+v", s), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				a, left, right, late := c.Members[0], c.Members[1], c.Members[2], c.Members[3]
+				twoHalvesOf(c, [2][]*sim.Member{{left}, {right}}, func(i int) {
+					if name := []string{"first", "second"}[i]; s.patched {
+						a.Patch("axle", fmt.Sprintf(`{"by":"Ann","wear":%q}`, name), causal.Context{})
+					} else {
+						a.Put("axle", name, causal.Context{})
+					}
+				})
+				log, want := left.Node().Replica().Log(), "second"
+				cursor := log.From(log.Head() + 1)
+				if s.patched { // which cuts one field, and so names no stamp
+					left.Patch("axle", `{"wear":"over the first"}`, left.Doc("axle").Context)
+					want = `{"by":"Ann","wear":"second"}`
+				} else {
+					left.Put("axle", "over the first", left.Get("axle").Context)
+				}
+				entries, err := cursor.Next()
+				c.Must(err)
+				_, err = late.Node().Replica().Deliver(c.T.Context(), [][]byte{entries[0].Batch})
+				c.Must(err)
+				c.Net.Mend(late, right)
+				c.Net.Mend(a, right)
+				a.Start()
+				c.Rounds(2 * sim.ConvergeRounds)
+				for _, m := range c.Members {
+					m.Backup() // which flushes, so that the salvage takes no record from a log
+				}
+				c.Heal()
+				c.Rounds(sim.ConvergeRounds)
+				var got *sim.Salvaged
+				if s.secondKept {
+					got = c.Salvage(right, left)
+				} else {
+					got = c.Salvage(left, a, right, late)
+				}
+				check(c, slices.Contains(got.Values("axle"), want), "the second life's write is not among %q", got.Values("axle"))
+			})
 		})
-	})
+	}
 }

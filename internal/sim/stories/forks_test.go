@@ -202,6 +202,11 @@ func keptIf(kept bool) time.Duration {
 
 // twoHalves has one life of a's reach the members of one side, and another those of a second side. It leaves a off, and the sides apart.
 func twoHalves(c *sim.Cluster, lives [2]life, sides [2][]*sim.Member) {
+	twoHalvesOf(c, sides, func(i int) { lives[i].play(c.Members[0]) })
+}
+
+// twoHalvesOf is twoHalves for any two lives, which play is told to write in turn.
+func twoHalvesOf(c *sim.Cluster, sides [2][]*sim.Member, play func(life int)) {
 	a := c.Members[0]
 	snapshot := commonPast(c)
 	c.Converge()
@@ -212,7 +217,7 @@ func twoHalves(c *sim.Cluster, lives [2]life, sides [2][]*sim.Member) {
 		for _, m := range side {
 			c.Net.Mend(a, m)
 		}
-		lives[i].play(a)
+		play(i)
 		c.Await("the life to spread", 2*sim.ConvergeRounds, func() bool { return c.Level(append(slices.Clip(side), a)...) })
 	}
 	a.PowerCut()
