@@ -38,8 +38,45 @@ When a meeting leaves a *gap*, which is a head that the end ahead can neither ju
 **Wrong guess.** The first version took the escrow at the asker, just before the install. Its first test lost a write all the same. The link had opened earlier, and had brought an edit which replaced the other life's write under the same dot.
 The asker's backlog does that to the end that is ahead, too. So the escrow is taken at the meeting, by both ends.
 
+## Contexts
+
+A context may be the only thing left of a life ([Resumed2b](bugs/bug-resumed2b-context-that-nobody-can-judge.md)). No meeting can then find a fork, and the member that takes the context must not refuse it (D3). So its write *cites* the heads that the member cannot confirm, and whoever can judge them does so before applying it (R33). The author always can.
+
+| where a citation goes | verdict |
+| --- | --- |
+| A new field of the edit | A state delta has no edits, and a returning machine often takes one |
+| The record's header | Every form of a record changes, and every fold |
+| A record of its own | Three edits for one, and somebody must delete it |
+| **The version's byline, inherited by whatever drops an unstable version** | Nothing that logs, stores or sends a version looks inside that. The slow model checks the inheritance |
+
+| what the author does | verdict |
+| --- | --- |
+| Writes the value again | It cannot tell a resume from a disk that was rolled back, nor whether the value came before the snapshot. In those histories it brings back a deleted record. A counter has no right answer at all |
+| Stops, as for any fork | A depot would need a refill for one value, and so might one whose disk was only rolled back |
+| **Keeps an escrow, and goes on** | It is safe in every history. A false alarm costs the operator a salvage that lists a replaced value |
+
+The schedules of reverts, with their excuses taken out, then lost a write in 3 of 188. Each was a way that we had missed.
+
+- A context's *bans* can name dots that the machine has yet to use. Only its ranges had ended the origin.
+- A read at the peer passed such bans on with no head. It now gives the heads that the record's versions cite.
+- A context of the life that the machine's disk holds was taken by a holder of the other. The author then confirms the head, so the salvage looks for citing writes in the logs.
+
+## Edits that cross
+
+An edit of a third origin can cross from one branch to the other, and remove the write that the other life made under the same dot ([Thaw1](bugs/bug-thaw1-removal-meets-the-other-life.md)).
+
+| option | verdict |
+| --- | --- |
+| A tag of the version's stamp beside each dot, which the merge checks | It needs no read and no log. But it adds one or two bytes to every edit of about 50, changes every fold, and misses two lives that share a millisecond. Release 1.1's first such marks were wrong for tombstones. A wrong tag brings deleted data back in a sound cluster, which is worse than the bug. Not built |
+| Read the record as the edit is delivered | 17 to 20 µs against 11 to 12, when it was tried before |
+| **An escrow at a link with a gap, and the log otherwise** | No cost to an edit. It relies on the log's limit |
+
+The first version kept the log only while the fork showed. The refill of one side ends the fork before the salvage begins, and the other side's log was trimmed in between. It is now kept for a day.
+
 ## What it costs
 
-Nothing for an edit. A member that returns after its peers' logs have turned over costs each of its neighbours a flush, and a question to each origin's author, one at a time. That has not been measured among 600 members.
+Nothing for an edit whose context came from the same member. One that was carried from another, and had seen an unstable edit whose hash this member lacks, grows by its author's name and about 20 bytes.
+
+A member that returns after its peers' logs have turned over costs each of its neighbours a flush, and a question to each origin's author, one at a time. That has not been measured among 600 members.
 A link takes no escrow until the cluster is at level 4, since release 3.0 cannot judge the heads of any member that has been away for a few seconds. A state delta always does.
 A full or damaged disk may be unable to keep one, and its edits must leave all the same. Only the asker of a state delta stops for want of room.

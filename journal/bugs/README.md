@@ -679,7 +679,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Resumed1b: A state delta joins two branches between members that keep no hashes of them](bug-resumed1b-state-delta-between-non-keepers.md) | 2027-01-09 | Fixed |
 | [Resumed1c: A state delta joined two branches while a keeper in reach went unasked](bug-resumed1c-keeper-in-reach-goes-unasked.md) | 2027-01-10 | Fixed |
 | [Resumed2: A peer's context of one life removed a write of the other](bug-resumed2-context-of-another-life.md) | 2027-01-09 | Fixed |
-| [Resumed2b: A context of another life removes a write at a member that cannot judge it](bug-resumed2b-context-that-nobody-can-judge.md) | 2027-01-09 | Open |
+| [Resumed2b: A context of another life removes a write at a member that cannot judge it](bug-resumed2b-context-that-nobody-can-judge.md) | 2027-01-09 | Fixed |
 | [Resumed3: A second peer's sign of a resume was ignored after a damaged log](bug-resumed3-second-sign-after-a-damaged-log.md) | 2027-01-09 | Fixed |
 | [Resumed4: The systemd unit hid the hypervisor's sign of a resume](bug-resumed4-unit-hides-the-vmclock.md) | 2027-01-09 | Fixed |
 | [Resumed5: A forked member was told to accept stale data, and a waiting log had no condition](bug-resumed5-advice-beside-a-fork.md) | 2027-01-09 | Fixed |
@@ -826,7 +826,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Tests1: Tests failed now and then](bug-tests1-unsteady-tests.md) | 2027-01-05 | Fixed |
 | [Tests2: A story let the news of a drain through, now and then](bug-tests2-news-that-a-cut-held-up.md) | 2027-01-06 | Fixed |
 | [Tests3: More tests failed now and then](bug-tests3-unsteady-stories.md) | 2027-01-06 | Fixed |
-| [Thaw1: An edit that replaced a write of one life removes the other life's](bug-thaw1-removal-meets-the-other-life.md) | 2027-01-09 | Open |
+| [Thaw1: An edit that replaced a write of one life removes the other life's](bug-thaw1-removal-meets-the-other-life.md) | 2027-01-09 | Fixed |
 | [Thaw2: A member with an old disk listed its edges for a revoked token](bug-thaw2-revoked-token-lists-edges.md) | 2027-01-09 | Fixed |
 | [Ticket1: Go's UpdateDoc refused to change a quoted 5 to 15](bug-ticket1-a-quoted-number-could-not-be-changed.md) | 2027-01-09 | Fixed |
 | [Ticket10: A CSV's count is doubled at a member that is behind on a slow line](bug-ticket10-import-behind-a-slow-line.md) | 2027-01-10 | Fixed |

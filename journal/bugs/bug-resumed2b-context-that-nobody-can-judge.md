@@ -1,6 +1,6 @@
 # Resumed2b: A context of another life removes a write at a member that cannot judge it
 
-2027-01-09. Open. Found by the model that fixed [Resumed2](bug-resumed2-context-of-another-life.md), as a case that its fix leaves.
+2027-01-09. Fixed. Found by the model that fixed [Resumed2](bug-resumed2-context-of-another-life.md), as a case that its fix leaves.
 
 **How it showed.** In a test. A cut-off machine wrote a key twice, and a client took the context to Leeds. The machine was resumed, and gave one of those dots to a new write. Leeds's ban removed that on arrival (B4).
 
@@ -26,4 +26,8 @@ That rules out an exact answer at Leeds. It does not show that the write must be
 
 The last candidate was read against the code once more, and again not built. York's stop alone would save nothing: the cluster holds the second life's own branch, so a salvage finds no suspect dot, and takes the write for one that was rightly replaced. A member on release 2.0 would also make the ban with no head.
 
-**Test.** `TestAContextOfALostLifeRemovesNothingThatArrivesLater` is expected to fail. The schedules excuse this case in `metUnjudgedContext`.
+**Fix, 2027-01-10.** The last candidate was built, at level 4: the write [cites the head](../escrow.md#contexts). York need not stop. It keeps an escrow, says `writes_in_escrow`, and its salvage lists the write. All above is how it stood before.
+
+**Why the write is listed, and not shown.** The argument above still holds for York itself: it cannot tell whether its write at 40 came before the snapshot or after. To show it would bring back a deleted record in one history. So the old test, which wanted it shown unasked, now imports the list first.
+
+**Tests.** `TestAContextOfALostLifeLosesNothingThatArrivesLater` and the rest of its file, and the fourth scene of `depot-lab resume`. The schedules no longer excuse this.

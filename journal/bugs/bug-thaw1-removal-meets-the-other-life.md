@@ -1,6 +1,6 @@
 # Thaw1: An edit that replaced a write of one life removes the other life's
 
-2027-01-09. Open. Found by a model that [narrowed the schedules' excuse](../narrow-excuses.md) for Resumed2b. Seed 177 of the rejoined branches then lost a write in 4 plays of 20.
+2027-01-09. Fixed. Found by a model that [narrowed the schedules' excuse](../narrow-excuses.md) for Resumed2b. Seed 177 of the rejoined branches then lost a write in 4 plays of 20.
 
 **How it showed.** Both lives of a resumed machine gave one dot to one key. Leeds held the first, and replaced that write. A member that held neither life linked with both sides at once.
 It took Leeds's edit from one side and the second life from the other, so the edit removed the second life's write, there and wherever it spread. The fork was found, but the salvage neither entered nor listed the write (B4, B19).
@@ -16,4 +16,9 @@ It took Leeds's edit from one side and the second life from the other, so the ed
 
 An exact cure needs a hash beside each dot that an edit names, which is a new format, and [has been given up once](../trails-and-marks.md#removing-the-right-version).
 
-**Test.** `TestAnEditThatReplacedAWriteOfOneLifeLeavesTheOthersWrite` is expected to fail. The schedules excuse this case in `twinWasReplaced`.
+**Fix, 2027-01-10.** An edit can cross in two ways, and [each now leaves the write where a salvage finds it](../escrow.md#edits-that-cross). Over a link with a gap, both ends keep an escrow first. In the moments before a fork is found, the log has both the write and its remover, and is kept.
+The second candidate above failed because it listed every suspect write in a log. This lists only one whose remover both sides hold, or cites a suspect head, and says `may_be_deleted` unless the stamps prove it unseen.
+
+**What stays.** A log that passes its limit before the salvage may have dropped the write (W9).
+
+**Tests.** `TestAnEditThatReplacedAWriteOfOneLifeLeavesTheOthersWrite`, for values and patches and with either side kept, and `TestABacklogThatCrossesAnUnjudgedLinkLosesNoWriteOfTheOtherLife`. The schedules no longer excuse this.

@@ -67,6 +67,7 @@ func Run(ctx context.Context, opts Options) error {
 		{"QEMU's defaults", nil, (*stage).resumeWithClocks},
 		{"-rtc clock=vm", []string{"-rtc", "clock=vm"}, (*stage).resumeSilently},
 		{"-rtc clock=vm, with a context from leeds", []string{"-rtc", "clock=vm"}, (*stage).carryContext},
+		{"-rtc clock=vm, with a context of a lost life at leeds", []string{"-rtc", "clock=vm"}, (*stage).carryLostContext},
 	} {
 		fmt.Fprintln(opts.Progress, scene.name)
 		s := &stage{ctx: ctx, opts: opts, flags: scene.flags}
@@ -167,6 +168,39 @@ func (s *stage) carryContext() error {
 		return err
 	}
 	fmt.Fprintln(s.opts.Progress, "  ok: york refuses the context")
+	return nil
+}
+
+// carryLostContext has leeds take a context of a life that never left york, whose dot the next life gives to the same key.
+// Leeds cannot tell, so it wants york to say so, and a salvage to list the write.
+func (s *stage) carryLostContext() error {
+	const key = "wagon/7"
+	s.peer.Kill()
+	lost, err := s.york.Put(s.ctx, key, []byte("lost"), "")
+	if err != nil {
+		return err
+	}
+	s.guest.Kill()
+	if err := s.peer.Start(s.ctx); err != nil {
+		return err
+	} else if _, err := s.leeds.Put(s.ctx, key, []byte("tablet"), lost.Context); err != nil {
+		return err
+	}
+	if second, err := s.live(key, "a new QEMU", s.restartQEMU); err != nil {
+		return err
+	} else if second != lost.Dot {
+		return errors.New("something has shown the guest that it was resumed, so no dot is used twice")
+	}
+	if err := s.await("york to keep an escrow", func() bool { return s.says(s.york, "writes_in_escrow") }); err != nil {
+		return err
+	}
+	listed, err := s.guest.Run("/depot salvage --list /listed >/said 2>&1 && cat /listed || { cat /said; false; }")
+	if err != nil {
+		return err
+	} else if !strings.Contains(listed, `"value":"`+key+`"`) {
+		return fmt.Errorf("the second life's write is not listed: %s", listed)
+	}
+	fmt.Fprintln(s.opts.Progress, "  ok: york says writes_in_escrow, and depot salvage lists", strings.TrimSpace(listed))
 	return nil
 }
 

@@ -169,9 +169,13 @@ func TestAContextThatIsCarriedToAHolderOfTheOtherBranchLosesNothing(t *testing.T
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, left, right := abc(c)
-		twoHalves(c, [2]life{{"first", 0, 100}, {"second", 30, 20}}, [2][]*sim.Member{{left}, {right}})
+		var seen causal.Context
+		twoHalvesOf(c, [2][]*sim.Member{{left}, {right}}, func(life int) {
+			fill(a, 0, 30*life) // so that the second's head is one that left has yet to reach
+			seen = a.Put(wagon, []string{"first", "second"}[life], a.Get(wagon).Context)
+		})
 		a.Start()
-		left.Put(wagon, "tablet", a.Put(wagon, "later", a.Get(wagon).Context))
+		left.Put(wagon, "tablet", seen)
 		left.Want(wagon, "tablet")
 		c.Heal()
 		c.Rounds(sim.ConvergeRounds)
