@@ -75,7 +75,7 @@ func (r *run) listCrossedIn(name string, log iter.Seq2[*causal.Batch, error], li
 		bans := func(ban causal.Ban) bool { return ban.Has(&causal.Version{Dot: write.Dot, Time: b.Time}) }
 		met, banned := crossings[write.Dot], r.suspects.Has(write.Dot) && slices.ContainsFunc(carried[e.Key], bans)
 		taken := banned || slices.ContainsFunc(met, unseen) || slices.ContainsFunc(met, maybe)
-		if !taken || e.Tombstone || e.Versionless || listed[write] {
+		if !taken || e.Tombstone || e.Versionless || listed[write] || r.escrowed[causal.Dropped{Dot: write.Dot, Stamp: b.Time}] {
 			return nil
 		}
 		listed[write] = true

@@ -220,6 +220,9 @@ func (k *record) unsure(c *copyOf, v causal.Version, mine *held) (left remainder
 		return left, !k.apart && !mine.at.Covers(v.Dot), nil
 	}
 	alike, err := k.holdsAlike(mine, v, left)
+	if !alike && c.folder.Suspect.Has(v.Dot) {
+		k.escrowed[causal.Dropped{Dot: v.Dot, Stamp: v.Time}] = true
+	}
 	return left, !alike, err
 }
 

@@ -135,6 +135,8 @@ type run struct {
 	withheldBefore causal.DotSet
 	// unlogged are the lost edits that some folder's store has, and no log.
 	unlogged causal.DotSet
+	// escrowed are the writes that have been listed from an escrow, by their dots and stamps.
+	escrowed map[causal.Dropped]bool
 	receipts receipts               // the replica's
 	queue    *scratchTree           // of jobs
 	claims   []string               // their keys
@@ -151,7 +153,7 @@ type run struct {
 func Run(ctx context.Context, opts Options) (_ Report, err error) {
 	r := &run{Options: opts, ctx: ctx, task: budget.Task{Budget: opts.Budget}, step: StepReading, entered: map[causal.Origin]bool{}}
 	r.dictionaries, r.codec = map[envelope.ID]*envelope.Dictionary{}, envelope.NewCodec(r.findDictionary)
-	r.BatchBytes = cmp.Or(r.BatchBytes, defaultBatchBytes)
+	r.BatchBytes, r.escrowed = cmp.Or(r.BatchBytes, defaultBatchBytes), map[causal.Dropped]bool{}
 	if r.queue, err = r.newScratchTree(); err != nil {
 		return r.report, err
 	}

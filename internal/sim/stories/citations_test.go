@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/causaltest"
@@ -50,7 +51,7 @@ func TestAContextOfALostLifeLosesNothingThatArrivesLater(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog}, func(c *sim.Cluster) {
+			sim.Run(t, sim.Config{Members: 2, LogLimit: tinyLog, KeepChanges: time.Hour}, func(c *sim.Cluster) {
 				a, b := c.Members[0], c.Members[1]
 				snapshot := commonPast(c)
 				isolate(c, a)
