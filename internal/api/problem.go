@@ -98,7 +98,7 @@ var problems = []struct {
 	{memberOnly, 421, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
 	{invalid, 422, []error{schema.ErrInvalid}},
-	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable, causal.ErrLacksReplacements}},
+	{contextRequired, 428, []error{document.ErrContextRequired, document.ErrReadAgain, replica.ErrOtherLife, replica.ErrRevoked, causal.ErrLacksStable, causal.ErrLacksReplacements, causal.ErrLacksUnshown}},
 	{parent.CompareRequired, 409, nil},
 	{parent.Behind, 503, nil},
 	{parent.HomeUnreachable, 503, nil},

@@ -85,6 +85,7 @@ type Reading struct {
 	remade        []Range   // the labels of the remakings that are shown
 	spared        []Range   // the labels that are left out
 	sparedStreams int       // how many ranges those took when they were last joined
+	taken         bool      // some version that is shown has lost a part
 	cited         Citations // in the versions, shown or not
 }
 
@@ -95,6 +96,7 @@ const exceptRangesMax = 4096
 // Show notes a version that the reader is given, or a tombstone.
 func (r *Reading) Show(v *Version) {
 	r.shown, r.cited = r.shown.extend(UpTo(v.Dot)), r.cited.With(CitationsIn(v.Author))
+	r.taken = r.taken || v.Tombstone || v.Cut != ""
 	if label, remade := making(v.Author); remade && !v.Tombstone {
 		r.remade = append(r.remade, Only(label))
 	}
@@ -173,7 +175,12 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 		c.Horizon, listed = f.horizon(h.Floor, r.except)
 		c.Seen = NewDotSet(slices.Concat(listed, c.Seen)...)
 	} else {
-		c.Except = filter(c.Except, func(left Range) bool { return left.After < c.Seen.Last(left.Origin) })
+		// A version that is left out may have taken something that the context covers, so the context must name it (R34).
+		mayHaveTaken := r.taken || len(h.Gone) > 0 || !h.Bans.OnlyFirsts()
+		c.Except = filter(c.Except, func(left Range) bool {
+			return left.After < c.Seen.Last(left.Origin) ||
+				mayHaveTaken && left.Through == r.except.Last(left.Origin) && !f.Stable(left.Last())
+		})
 	}
 	if len(c.Firsts) > 0 {
 		c.Except = c.Except.Union(NewDotSet(slices.Clone(r.spared)...).Of(func(label Dot) bool {

@@ -58,6 +58,8 @@ func NewDraft(c Context, h *Header, f *Frontier, origin Origin) (*Draft, error) 
 	d.request = d.context
 	if shown, held := c.onlyShown(f); held {
 		d.context = Context{Seen: shown}
+	} else if c.lacksLeftOut(f) {
+		return nil, ErrLacksUnshown
 	}
 	if d.context.Horizon.Baseline.Counter == 0 {
 		return d, nil

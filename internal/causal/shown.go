@@ -1,15 +1,32 @@
 package causal
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
 	"depotledger.example/depot/internal/codec"
 )
 
-// A header does not say which version replaced each dot that has gone. So the context of a partial read also covers what the
-// siblings that it left out had replaced. A replica that has every shown sibling needs none of that, since it has already
-// removed or banned all that those replaced. A write there replaces only what was shown, and the client's own later writes.
+// A record does not say which version took each dot or part that has gone. So the context of a partial read also covers what
+// the versions that it left out had replaced, which its writer has not seen. It is harmless in two cases (R34):
+//   - The replica has every version that was left out, so all that those replaced has gone there already.
+//   - The replica has every sibling that was shown, and so has removed or banned all that those replaced. A write
+//     there replaces only what was shown, and the client's own later writes.
+//
+// Any other replica refuses the context.
+
+// ErrLacksUnshown refuses the context of a partial read, at a replica that cannot tell what its reader had seen replaced.
+var ErrLacksUnshown = errors.New("the context is of a partial read, and this member lacks some of the writes that the read " +
+	"left out: read here and send the context that you get, or try again once it has caught up")
+
+// lacksLeftOut reports whether a replica lacks a version that a partial read left out.
+func (c *Context) lacksLeftOut(f *Frontier) bool {
+	return slices.ContainsFunc(c.Except, func(left Range) bool {
+		_, isLabel := slices.BinarySearchFunc(c.Firsts, First{Label: left.Last()}, First.compare)
+		return !isLabel && !f.Covers(left.Last())
+	})
+}
 
 // Showing returns the context of a partial read of a plain value, which was shown these siblings.
 // A remaking stands for other makings, which no clock can tell of, so a context that has seen one stays as it is.

@@ -128,7 +128,7 @@ func (db *DB) Write(ctx context.Context, req Request) ([]Result, engine.Session,
 // refuse returns why a request was not made. If that tells of what a key holds, it first waits until no crash can take that back (R5).
 func (db *DB) refuse(ctx context.Context, req Request, why error) error {
 	telling := []error{
-		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable, causal.ErrLacksReplacements,
+		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable, causal.ErrLacksReplacements, causal.ErrLacksUnshown,
 		document.ErrContextRequired, document.ErrReadAgain, document.ErrNotACounter, document.ErrNotComparable,
 		document.ErrBadPatch, document.ErrTooLarge, document.ErrEmptied, schema.ErrInvalid, schema.ErrTooCostly,
 	}

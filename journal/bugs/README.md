@@ -576,7 +576,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [O9: Import added a count to a counter that is in conflict](bug-o9-import-adds-to-a-conflict.md) | 2027-01-05 | Fixed |
 | [Oath1: A full tablet called its saves pending, though every member had them](bug-oath1-a-full-tablets-flush-never-returns.md) | 2027-01-09 | Fixed |
 | [Oath2: A limited read's context covers what the siblings that it left out had replaced](bug-oath2-a-limited-read-covers-what-others-replaced.md) | 2027-01-10 | Fixed |
-| [Oath2b: A limited read's context covers what hidden siblings replaced, at a member that lacks a shown one](bug-oath2b-a-member-that-lacks-the-shown-sibling.md) | 2027-01-10 | Open |
+| [Oath2b: A limited read's context covers what hidden siblings replaced, at a member that lacks a shown one](bug-oath2b-a-member-that-lacks-the-shown-sibling.md) | 2027-01-10 | Fixed |
 | [Oath3: An edge's write leaves a value that a member's lost delete had removed](bug-oath3-a-delete-hides-the-ancestors.md) | 2027-01-09 | Open |
 | [Ops1: A converted backup's increments were counted twice](bug-ops1-converted-backup-counted-twice.md) | 2027-01-09 | Fixed |
 | [Ops10: A migration asked for room by the square of the counters](bug-ops10-check-asks-too-much-room.md) | 2027-01-09 | Fixed |

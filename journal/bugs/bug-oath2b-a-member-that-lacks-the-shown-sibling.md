@@ -1,6 +1,6 @@
 # Oath2b: A limited read's context covers what hidden siblings replaced, at a member that lacks a shown one
 
-2027-01-10. Open. Found by the model that fixed [Oath2](bug-oath2-a-limited-read-covers-what-others-replaced.md), as a case that its fix leaves.
+2027-01-10. Fixed. Found by the model that fixed [Oath2](bug-oath2-a-limited-read-covers-what-others-replaced.md), as a case that its fix leaves.
 
 **How it shows.** Cut-off York adds a sibling to a key, and replaces its older value. A read there with `limit=1` shows only the new sibling. A delete with that context at Leeds removes the older value (D6, B4). Its replacement arrives after the cut, unless York loses its disk first.
 
@@ -18,4 +18,9 @@ Two more contexts still cover the whole header at every member, and the argument
 
 **To avoid it.** Use the context of a limited or partial read at the member that gave it.
 
-**Test.** This bug's scene is expected to fail.
+**Fix, 2027-01-10.** The second option, in a narrower form (R34). The context now names the last unstable version of each origin that it left out, if anything in the record has been taken. A member that has those has already lost all that they replaced, so the context is harmless there. Only one that lacks some of them, and some shown sibling, answers 428.
+That also covers a document, a remaking and the client's later writes, which the first fix left. It needs no new format. All above is how it stood before.
+
+**Why a refusal.** The two histories above leave every member the same record, so any write that is taken breaks B4 in one or B5 in the other. A refusal keeps both, and costs a read. D3 has one more exception for it.
+
+**Tests.** This bug's scene. The slow model's oracle now holds every partial context, of values and of documents, to what the read showed and what the replica had had replaced. Two mutations show that it notices.

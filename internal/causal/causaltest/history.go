@@ -15,7 +15,7 @@ import (
 //
 // A read has seen every edit that its replica has had, and all that those had replaced. A write must replace all
 // of that within its paths, at once and wherever it is delivered, and nothing else. A partial read of a plain value has seen only
-// the siblings that it showed, and what those had replaced. It may take more only at a replica that lacks one of them. There are three excuses:
+// the siblings that it showed, and what those had replaced. It may take more only if the replica has had that replaced already. There are three excuses:
 //   - An answer may also cover what has been replaced already, as [History.Answer] says.
 //   - A write at a replica that lacks stable edits owes less, as [History.owed] says.
 //   - A replica that lacks an edit which was stable where a write was made may show what that edit had replaced,
@@ -44,8 +44,9 @@ type Sight struct {
 	shown set
 	// due has the values that it was surely shown, and all that their writes had to replace.
 	due set
-	// limited says that the read left some version out.
-	limited bool
+	// limited says that the read left some version out, and unhidden has the leaves that it may not have.
+	limited  bool
+	unhidden set
 	// stable has the leaves that were stable where the context was given.
 	stable set
 }
@@ -81,10 +82,18 @@ func NewWrite(dot causal.Dot, leaves []Leaf, c causal.Context, sight Sight) *Wri
 	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0, limited: limited}
 }
 
-// MayLackStable reports whether err refuses a context at a replica that lacks what the context needs.
+// MayLackStable reports whether err refuses a context at a replica that lacks what the context needs: stable edits, or
+// the versions that a partial read left out.
 func MayLackStable(c causal.Context, has func(causal.Dot) bool, err error) bool {
 	lacks := func(need causal.Dot) bool { return !has(need) }
-	return errors.Is(err, causal.ErrLacksStable) && (slices.ContainsFunc(c.Needs, lacks) || lacks(c.Horizon.Baseline.Dot))
+	return errors.Is(err, causal.ErrLacksStable) && (slices.ContainsFunc(c.Needs, lacks) || lacks(c.Horizon.Baseline.Dot)) ||
+		MayLackUnshown(c, has, err)
+}
+
+// MayLackUnshown is MayLackStable for only the second of those.
+func MayLackUnshown(c causal.Context, has func(causal.Dot) bool, err error) bool {
+	lacks := func(left causal.Range) bool { return !has(left.Last()) }
+	return errors.Is(err, causal.ErrLacksUnshown) && slices.ContainsFunc(c.Except, lacks)
 }
 
 // of returns the leaves of the chosen writes.
@@ -174,6 +183,7 @@ func (h *History) read(least, most, stable set, leftOut func(causal.Dot) bool) S
 	s.shown = most.and(h.parts).without(h.owedAt(least)).without(hidden)
 	sure := least.and(h.parts).without(replaced).without(hidden)
 	s.due, s.limited = sure.or(h.owedAt(sure)), !hidden.empty()
+	s.unhidden = most.without(h.owedAt(least)).without(hidden)
 	for i := range least.without(replaced).without(hidden).all() {
 		if l := h.leaves[i]; l.Kind == Value {
 			s.line = s.line.or(span(i, i+1)).or(h.by[i].line.keep(func(j int) bool { return l.covers(h.leaves[j]) }))
@@ -191,6 +201,10 @@ func (h *History) Add(w *Write, has func(causal.Dot) bool) {
 	w.may, w.line = w.Sight.may.keep(within), w.Sight.line.keep(within)
 	if shown := w.Sight.shown; w.limited && shown.without(h.of(has)).empty() {
 		w.may = w.may.and(shown.or(h.replacedBy(shown)))
+	}
+	if s := w.Sight; s.limited {
+		counts := w.may.keep(func(i int) bool { return !h.isUncounted(i) })
+		w.may = w.may.and(s.unhidden.or(h.replacedBy(s.unhidden.or(s.stable).or(h.of(has)))).or(counts))
 	}
 	if slices.ContainsFunc(w.Leaves, Leaf.isExtreme) {
 		least, most := h.live(Place{Has: has})
@@ -228,6 +242,7 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 	s.may, s.stable = s.may.or(h.replacedBy(w.stable).keep(h.isUncounted)).or(h.thinnedBy(w.stable)), s.stable.or(w.stable)
 	if least.and(h.parts).without(h.goneAt(most)).without(h.thinnedBy(most)).without(w.Sight.may).empty() {
 		s.may, s.line = s.may.or(read.may.keep(h.isUncounted)), s.line.and(read.line)
+		s.unhidden = s.unhidden.or(read.unhidden)
 	}
 	// A context has not seen a sum that its increment shares, even if all the others in that have been replaced.
 	if most.and(h.parts).without(h.owedAt(least)).without(w.Sight.must).empty() && w.Floor == 0 && !w.Mixed && w.isVersioned() {
@@ -238,7 +253,7 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 		return !slices.ContainsFunc(answer.Markers, func(m causal.Count) bool { return m.Path == h.leaves[i].Path })
 	})
 	s.must, s.may, s.line = s.must.or(owed), s.may.or(w.own), s.line.or(owed)
-	s.shown = s.shown.or(w.own)
+	s.shown, s.unhidden = s.shown.or(w.own), s.unhidden.or(w.own)
 	return s
 }
 

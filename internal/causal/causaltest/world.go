@@ -229,7 +229,10 @@ func (w *World) write(d *Depot, client map[string]held) error {
 		c := client[key]
 		op := Op{key, w.kind.Invent(w.IntN, w.now), c.Context, !c.given, fresh, c.shares, w.partial(4)}
 		e, answer, err := w.kind.Draft(d, op)
-		if errors.Is(err, causal.ErrLacksStable) && !d.Clock.CoversAll(c.watermark) || err != nil && w.kind.MayRefuse(op, err) {
+		if MayLackUnshown(op.Context, d.Covers, err) {
+			w.count("refusals of a partial context", true)
+			return nil
+		} else if errors.Is(err, causal.ErrLacksStable) && !d.Clock.CoversAll(c.watermark) || err != nil && w.kind.MayRefuse(op, err) {
 			w.count("refusals for want of stable edits", errors.Is(err, causal.ErrLacksStable))
 			return nil
 		} else if err != nil {
