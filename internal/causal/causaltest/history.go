@@ -61,6 +61,8 @@ type Write struct {
 	// These are all that the oracle takes from its context, to tell which excuses it has.
 	Floor int64
 	Mixed bool // it has an increment that shares a sum
+	// byPath has the versions of which it has seen only some fields, by the bans of those.
+	byPath causal.DotSet
 	// limited says that it comes of a partial read of a plain value.
 	limited bool
 	// Partial says that its replica did not look inside every version, so that its extremes may have left some rivals.
@@ -79,7 +81,12 @@ func NewWrite(dot causal.Dot, leaves []Leaf, c causal.Context, sight Sight) *Wri
 	if limited {
 		sight.must = sight.must.and(sight.line.or(sight.due))
 	}
-	return &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0, limited: limited}
+	w := &Write{Dot: dot, Leaves: leaves, Sight: sight, Floor: c.Horizon.Floor, Mixed: len(c.Mixed) > 0, limited: limited}
+	for _, ban := range c.Bans {
+		w.byPath = w.byPath.Union(ban.Dots)
+	}
+	w.byPath = w.byPath.Without(c.Seen).Without(c.Bans.At(causal.Everything).Dots)
+	return w
 }
 
 // MayLackStable reports whether err refuses a context at a replica that lacks what the context needs: stable edits, or
@@ -245,7 +252,10 @@ func (h *History) Answer(w *Write, answer causal.Context, at Place) Sight {
 		s.unhidden = s.unhidden.or(read.unhidden)
 	}
 	// A context has not seen a sum that its increment shares, even if all the others in that have been replaced.
-	if most.and(h.parts).without(h.owedAt(least)).without(w.Sight.must).empty() && w.Floor == 0 && !w.Mixed && w.isVersioned() {
+	// Nor has it seen a version whole of which it bans only some fields, even if those are all that is left of that.
+	living := most.and(h.parts).without(h.owedAt(least))
+	sawAll := living.without(w.Sight.must).empty() && living.and(h.of(w.byPath.Has)).without(w.must).empty()
+	if sawAll && w.Floor == 0 && !w.Mixed && w.isVersioned() {
 		s.must = s.must.or(read.must.keep(h.isUncounted))
 	}
 	// An empty object that stands for others is spared where it has yet to arrive.
