@@ -61,6 +61,8 @@ The schedules of reverts, with their excuses taken out, then lost a write in 3 o
 - A read at the peer passed such bans on with no head. It now gives the heads that the record's versions cite.
 - A context of the life that the machine's disk holds was taken by a holder of the other. The author then confirms the head, so the salvage looks for citing writes in the logs.
 
+Of 500 more, one lost a write. A member that had already found the fork took a context whose head it had yet to reach, and its small log had dropped the write. Such a member now answers 428, and keeps an escrow before it applies a peer's write with that head.
+
 ## Edits that cross
 
 An edit of a third origin can cross from one branch to the other, and remove the write that the other life made under the same dot ([Thaw1](bugs/bug-thaw1-removal-meets-the-other-life.md)).

@@ -23,18 +23,24 @@ func (eng *Engine) Citations(c *causal.Context) causal.Citations {
 	})
 }
 
-// refuted returns the citations in a version's byline that are of another branch than the replica holds, or of a life of this
-// member that it may have lost.
-// The caller must have entered the engine.
+// citesFork reports whether a write with a context would cite a head of an origin that is known to have forked.
+func (eng *Engine) citesFork(c *causal.Context) bool {
+	forked := eng.heads.forked()
+	return len(forked) > 0 &&
+		slices.ContainsFunc(eng.Citations(c), func(c causal.Citation) bool { return slices.Contains(forked, c.Origin) })
+}
+
+// refuted returns the citations in a version's byline that may be of another branch than the replica holds: it knows
+// another hash, or knows of a fork, or is the author and lacks the head. The caller must have entered the engine.
 func (eng *Engine) refuted(author []byte) (refuted causal.Citations) {
 	if bytes.IndexByte(author, 0) < 0 { // as it is in nearly every version
 		return nil
 	}
 	for _, c := range causal.CitationsIn(author) {
-		if !eng.marks.ofOtherLife(c.Head) {
-			continue
-		}
-		if eng.heads.judge(c.Head) == causal.Forked || eng.marks.mayHaveReused(c.Origin, 0, eng.origins.With(eng.Clock())) {
+		switch otherLife, finding := eng.marks.ofOtherLife(c.Head), eng.heads.judge(c.Head); {
+		case finding == causal.Same:
+		case finding == causal.Forked, slices.Contains(eng.heads.forked(), c.Origin),
+			otherLife && eng.marks.mayHaveReused(c.Origin, 0, eng.origins.With(eng.Clock())):
 			refuted = append(refuted, c)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +43,7 @@ const (
 type Heads struct {
 	eng       *Engine
 	unchecked atomic.Pointer[causal.Clock]
-	forkedAt  atomic.Pointer[time.Time]
+	forks     sync.Map  // when each origin's last showed
 	prunedAt  time.Time // housekeeping's
 }
 
@@ -70,14 +71,19 @@ func (h *Heads) SetUnchecked(heads []causal.Head) {
 	h.unchecked.Store(&clock)
 }
 
-// NoteFork has the log keep stable edits too for forkHold, as far as it has room.
-// Until a salvage has run, only the log may have a write that the other branch has removed.
-func (h *Heads) NoteFork() { h.forkedAt.Store(new(time.Now())) }
+// NoteFork is told of an origin in which a fork has been found. For forkHold from then:
+//   - a context's head of that origin counts as another branch's, unless the replica confirms it; and
+//   - the log keeps stable edits too, as far as it has room, since only it may have a write that the other branch has removed.
+func (h *Heads) NoteFork(origin causal.Origin) { h.forks.Store(origin, time.Now()) }
 
-// holdsLog reports whether a fork has been found within forkHold.
-func (h *Heads) holdsLog() bool {
-	at := h.forkedAt.Load()
-	return at != nil && time.Since(*at) < forkHold
+// forked returns the origins in which a fork has been found within forkHold.
+func (h *Heads) forked() (origins []causal.Origin) {
+	for origin, at := range h.forks.Range {
+		if time.Since(at.(time.Time)) < forkHold {
+			origins = append(origins, origin.(causal.Origin))
+		}
+	}
+	return origins
 }
 
 // trusted returns what a finding is worth, for a head that the replica has gone past.

@@ -127,6 +127,8 @@ func (c *MarkCheck) Check(eng *Engine, key string, context causal.Context) error
 	}
 	if eng.isLeftBehind(context) {
 		return causal.ErrLacksStable
+	} else if eng.citesFork(&context) {
+		return ErrOtherLife
 	}
 	return eng.checkBranches(key, context)
 }

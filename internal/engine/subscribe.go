@@ -197,7 +197,7 @@ func (eng *Engine) TrimLog(keepAfter uint64, flush bool) {
 	for _, after := range eng.retained.Range {
 		keepAfter = min(keepAfter, after.(uint64))
 	}
-	if eng.heads.holdsLog() && !eng.volume.Full() {
+	if len(eng.heads.forked()) > 0 && !eng.volume.Full() {
 		keepAfter = 0
 	}
 	eng.log.KeepAfter(keepAfter)

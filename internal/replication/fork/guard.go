@@ -119,7 +119,7 @@ func (g *Guard) Found(f Fork) error {
 	g.mu.Lock()
 	g.forks[f] = time.Now()
 	g.mu.Unlock()
-	g.Replica.Heads().NoteFork()
+	g.Replica.Heads().NoteFork(f.Origin)
 	if g.record(f.Origin, true); !known {
 		g.OnFork(f)
 	}
