@@ -168,6 +168,7 @@ func (n *Node) RemoveMember(ctx context.Context, name string, force bool) (remov
 	attempt := members.Attempt(m.ID)
 	switch edits, drained := members.Drained(m.ID); {
 	case force:
+		n.incarnation.Load().gossip.NoteForcing(m.ID)
 		removed, err = true, r.Membership().Declare(ctx, roster.Fact{Removed: m.ID, Who: &m})
 	case members.Removed(m.ID):
 		err = r.Membership().Declare(ctx, roster.Fact{Leaving: m.ID, Attempt: attempt + 1})

@@ -118,6 +118,7 @@ type Gossip struct {
 	dialer    dialer
 	trust     trust
 	hearsay   hearsay
+	ages      removalAges
 	rounds    lastRound
 }
 
@@ -132,6 +133,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer:  dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}, issued: map[causal.MemberID]bool{}},
 		hearsay: hearsay{forced: lately{}, tainted: lately{}},
+		ages:    removalAges{made: map[causal.MemberID]madeRemoval{}, clock: causal.Clock{}, gained: lately{}},
 		trust:   trust{blank: len(opts.Replica.Clock()) == 0},
 		rounds:  lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/transport"
 )
 
 // A stale disk may have forgotten a forced removal, and may reach the removed member first. It would then pass that member's
@@ -30,6 +31,7 @@ const hearsayRounds = 60
 type introduction struct {
 	stale  bool
 	forced []causal.MemberID
+	ages   []removalAge // of some of those
 }
 
 // encode returns nothing if there is nothing to say.
@@ -37,7 +39,11 @@ func (i introduction) encode() []byte {
 	if !i.stale && len(i.forced) == 0 {
 		return nil
 	}
-	return codec.AppendList(codec.AppendBool(nil, i.stale), i.forced, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
+	b := codec.AppendList(codec.AppendBool(nil, i.stale), i.forced, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
+	if len(i.ages) > 0 {
+		b = codec.AppendList(b, i.ages, removalAge.append)
+	}
+	return b
 }
 
 func parseIntroduction(encoded []byte) (introduction, error) {
@@ -45,11 +51,15 @@ func parseIntroduction(encoded []byte) (introduction, error) {
 		return introduction{}, nil
 	}
 	r := codec.NewReader(encoded)
-	return introduction{r.Bool(), codec.ReadList(r, 1, causal.ReadMember)}, r.Done()
+	i := introduction{stale: r.Bool(), forced: codec.ReadList(r, 1, causal.ReadMember)}
+	if r.More() {
+		i.ages = codec.ReadList(r, 2, readRemovalAge)
+	}
+	return i, r.Done()
 }
 
 func (g *Gossip) introduction() introduction {
-	i, members := introduction{stale: g.NodeState.Get().Stale != ""}, g.Replica.Roster()
+	i, members := introduction{stale: g.NodeState.Get().Stale != "", ages: g.removalAges()}, g.Replica.Roster()
 	for _, m := range members.All() {
 		if members.Forced(m.ID) {
 			i.forced = append(i.forced, m.ID)
@@ -116,14 +126,32 @@ func (g *Gossip) clearEdits(peer causal.MemberID, ahead causal.Clock) {
 	}
 }
 
+// clearEarlierEdits is clearEdits for those that this disk had before their member's removal.
+func (g *Gossip) clearEarlierEdits(ages []removalAge, asked time.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	clock := g.Replica.Clock()
+	g.ages.noteGains(clock)
+	for _, removal := range ages {
+		if disk := g.NodeState.Get(); len(disk.Met) > 0 && g.ages.tookBefore(removal, asked) {
+			cleared := clock.OfMember(removal.member)
+			cleared.Join(disk.BeforeMeeting)
+			g.NodeState.Change(func(s *nodestate.State) { s.BeforeMeeting = cleared })
+			delete(g.hearsay.tainted, removal.member)
+		}
+	}
+}
+
 // hearIntroduction returns why a link may not open, or nil. common is the clock that both ends have.
-func (g *Gossip) hearIntroduction(peer causal.MemberID, i introduction, common causal.Clock) error {
+func (g *Gossip) hearIntroduction(conn *transport.Conn, i introduction, common causal.Clock) error {
 	if g.NodeState.Get().Stale == "" {
 		return nil
 	}
+	g.clearEarlierEdits(i.ages, conn.Began())
 	if err := g.checkTaint(i, common); err != nil {
 		return err
 	}
+	peer := conn.Peer
 	if i.stale { // it may have met anybody
 		peer = nodestate.Anybody
 	}

@@ -73,7 +73,7 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, intr
 		return err
 	})
 	if err == nil {
-		err = g.hearIntroduction(conn.Peer, peer, common)
+		err = g.hearIntroduction(conn, peer, common)
 	}
 	if err != nil {
 		return err

@@ -145,6 +145,9 @@ func (g *Gossip) round(spare float64) error {
 		}
 		r.clock, r.stable, r.lag = clock, round.Watermark.Total()+round.RetiredEdits, time.Duration(g.lag.Swap(0))*time.Millisecond
 		g.countDoubt()
+		if g.NodeState.Get().Stale != "" {
+			g.ages.noteGains(clock)
+		}
 		g.judgeDisk(rostered)
 		g.judgeLevel()
 		g.lateness.Store(new(g.core.Lateness()))

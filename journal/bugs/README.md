@@ -709,7 +709,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Salvage1: The list of a fork has values from before it that have since been deleted](bug-salvage1-common-past-is-listed.md) | 2027-01-08 | Fixed |
 | [Salvage2: A value that was given up is not listed, though a folder can read it](bug-salvage2-given-up-value-is-not-listed.md) | 2027-01-08 | Fixed |
 | [Salvage3: A salvage copies all that is left in each folder's holes](bug-salvage3-remnants-are-copied.md) | 2027-01-09 | Fixed |
-| [Seed2: A disk that was refilled from a member stays apart after that member's forced removal](bug-seed2-refill-before-a-forced-removal.md) | 2027-01-09 | Open |
+| [Seed2: A disk that was refilled from a member stays apart after that member's forced removal](bug-seed2-refill-before-a-forced-removal.md) | 2027-01-09 | Fixed |
+| [Seed2b: A refilled disk stays apart if nobody can say how old a forced removal is](bug-seed2b-removal-of-unknown-age.md) | 2027-01-10 | Open |
 | [Sets1: The offset of a recovered sum is renamed with the other life](bug-sets1-offset-of-a-copy.md) | 2027-01-05 | Fixed |
 | [Shed1: A member that was removed unawares showed a deleted value](bug-shed1-removed-member-shows-a-deleted-value.md) | 2027-01-09 | Fixed |
 | [Shed10: A second salvage ignored its folder's bans](bug-shed10-second-salvage-ignores-bans.md) | 2027-01-09 | Fixed |

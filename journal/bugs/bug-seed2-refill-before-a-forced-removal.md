@@ -1,6 +1,6 @@
 # Seed2: A disk that was refilled from a member stays apart after that member's forced removal
 
-2027-01-09. Open. Found by the random schedules.
+2027-01-09. Fixed. Found by the random schedules.
 
 **How it showed.** `TestSchedulesOfAgingClusters` does not converge at seed 9146, against promise 4. While a was cut off, b lost its disk and d was put back to a copy. Both caught up from c, and waited for a.
 Then a removed c by force. When the cut healed, b and d said `copied_removed_member`, and refused a and each other.
@@ -18,4 +18,9 @@ Such a member has never reported it, so it would link as if there were no check.
 
 **The likely cure** has the disk set its folder aside, refill and salvage that unasked, without the removed member's edits. It has not been built. It would also only list what the removed member wrote before its removal, which this bug's test wants entered.
 
-**Test.** `TestADiskThatWasRefilledFromAMemberBeforeItsForcedRemovalConverges` is expected to fail.
+**Fix, 2027-01-10.** The order comes from two spans, and from no wall clock. At level 4 the remover's introduction says how long ago it made the removal, by its monotonic clock. The disk knows by its own how long it has had the removed member's edits. If that is longer, by more than the clocks' rates can differ, those edits were made before the removal and may spread (`replication/removalages.go`).
+A pause shortens the disk's span, which is safe. It would shorten the remover's too, so a remover that has seen a gap in time says nothing. All above is how it stood before.
+
+**Tests.** `TestADiskThatWasRefilledFromAMemberBeforeItsForcedRemovalConverges`, `TestARemoverWhoseTimeHasJumpedVouchesForNoAge` and `TestADiskThatIsRefilledAfterAForcedRemovalPassesOnNothingOfTheThief`. Gantry1's test passes as it was.
+
+**Still open.** [Seed2b](bug-seed2b-removal-of-unknown-age.md).
