@@ -3,6 +3,7 @@
 2027-01-10. Open. Found by the model that fixed [Seed2](bug-seed2-refill-before-a-forced-removal.md), as a case that its fix leaves.
 
 **How it shows.** A disk copies a member, which is then removed by force across a cut. The remover restarts or pauses before the two link, or the disk has restarted since the removal. The disk says `copied_removed_member`, and stays apart until it is salvaged (B9). So it does, rightly, if it copied the member after the removal.
+`TestSchedulesOfAgingClusters` still does not converge at seed 9146, in which the members restart every few seconds and the removed one goes on serving.
 
 **Cause.** No monotonic clock spans a restart. Only wall clocks then tell an edit from before the removal from a thief's, and [a wrong one lets the thief in](bug-gantry1-wrong-clock-lets-a-thief-in.md).
 

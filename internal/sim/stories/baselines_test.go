@@ -168,7 +168,16 @@ func TestAPartialReadsContextSparesTheSiblingsThatItLeftOut(t *testing.T) {
 		item := s.a.Get(wagon)
 		partial := item.First(1).Context
 		check(s.Cluster, !isException(item.Context, s.first) && isException(partial, s.first), "the contexts are %+v and %+v", item.Context, partial)
+		carried := replica.Op{Key: wagon, Value: []byte("carried"), Context: partial}
+		wantError(s.Cluster, "a write where neither sibling has come", tryOp(s.Cluster, s.away, carried), causal.ErrLacksUnshown)
+		for b, err := range s.first.Node().Replica().Salvager().Batches() { // so that the horizon meets what it must spare
+			if s.Must(err); b.First.Origin.Member() == s.first.ID {
+				_, err = s.away.Node().Replica().Deliver(s.T.Context(), [][]byte{b.Append(nil)})
+				s.Must(err)
+			}
+		}
 		s.away.Put(wagon, "carried", partial)
+		s.away.Want(wagon, "carried", "left out")
 		s.Heal()
 		s.Converge()
 		s.b.Want(wagon, "carried", "left out")
