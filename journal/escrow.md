@@ -40,7 +40,7 @@ The asker's backlog does that to the end that is ahead, too. So the escrow is ta
 
 ## Contexts
 
-A context may be the only thing left of a life ([Resumed2b](bugs/bug-resumed2b-context-that-nobody-can-judge.md)). No meeting can then find a fork, and the member that takes the context must not refuse it (D3). So its write *cites* the heads that the member cannot confirm, and whoever can judge them does so before applying it (R33). The author always can.
+A context may be the only thing left of a life ([Resumed2b](bugs/bug-resumed2b-context-that-nobody-can-judge.md)). No meeting can then find a fork, and the member that takes the context must not refuse it (D3). So its write *cites* the heads that the member cannot confirm, and whoever can judge them does so before applying it (R35). The author always can.
 
 | where a citation goes | verdict |
 | --- | --- |

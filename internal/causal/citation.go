@@ -10,7 +10,7 @@ import (
 // A context may have seen a life of a resumed machine that no disk holds any longer. A write with it then removes, by
 // their dots, the writes of the machine's other life. The member that takes the context often cannot tell, and must
 // not refuse it (D3). The machine always can, so the write's version cites the heads that its member could not confirm,
-// and the machine judges those before it applies the write (R33).
+// and the machine judges those before it applies the write (R35).
 //
 // Invariant: a record that reflects an unstable citing write has its citations in some version, since whatever drops an
 // unstable version inherits them. So they reach the machine by a state delta too.

@@ -12,7 +12,7 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// Citations returns those that a write with a context must make (R33). A context that this member issued needs none,
+// Citations returns those that a write with a context must make (R35). A context that this member issued needs none,
 // since [MarkCheck] has shown that to be of this life. The caller must have entered the engine.
 func (eng *Engine) Citations(c *causal.Context) causal.Citations {
 	if c.Mark.Origin.Member() == eng.opts.Member || eng.Format().Level() < format.Current {

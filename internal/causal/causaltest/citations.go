@@ -16,7 +16,7 @@ func (w *World) cite(e *causal.Edit) {
 	}
 }
 
-// checkCitations demands that a state delta from a depot would bring the citations of each edit that some member may lack (R33).
+// checkCitations demands that a state delta from a depot would bring the citations of each edit that some member may lack (R35).
 func (w *World) checkCitations(d *Depot, key string) error {
 	var held causal.Citations
 	for v := range d.Record(key).All() {

@@ -13,7 +13,7 @@ import (
 	"depotledger.example/depot/internal/sim"
 )
 
-// In these stories a member takes a context of a lost life, and has no hash with which to tell (R33).
+// In these stories a member takes a context of a lost life, and has no hash with which to tell (R35).
 
 // salvageEscrow plays the operator at a member that says writes_in_escrow, and returns what is listed.
 func salvageEscrow(c *sim.Cluster, m *sim.Member) *sim.Salvaged {
