@@ -85,6 +85,7 @@ type Reading struct {
 	remade        []Range   // the labels of the remakings that are shown
 	spared        []Range   // the labels that are left out
 	sparedStreams int       // how many ranges those took when they were last joined
+	takers        Clock     // the last of each origin that is left out, and may have replaced something
 	taken         bool      // some version that is shown has lost a part
 	cited         Citations // in the versions, shown or not
 }
@@ -106,13 +107,24 @@ func (r *Reading) Show(v *Version) {
 func (r *Reading) LeaveOut(v *Version) {
 	r.leaveOut(v.Dot)
 	r.cited = r.cited.With(CitationsIn(v.Author))
-	if label := v.Name(); label != v.Dot {
+	label := v.Name()
+	if label != v.Dot {
 		r.spared = append(r.spared, Only(label))
+	}
+	if label == v.Dot || label.IsCopyLabel() || len(ancestryIn(v.Author)) > 0 { // an edge's write lists all that it replaces
+		r.noteTaker(v.Dot)
 	}
 	if len(r.spared) > 2*r.sparedStreams+exceptRangesMax {
 		r.spared = spans(NewDotSet(r.spared...))
 		r.sparedStreams = len(r.spared)
 	}
+}
+
+func (r *Reading) noteTaker(d Dot) {
+	if r.takers == nil {
+		r.takers = Clock{}
+	}
+	r.takers.Raise(d)
 }
 
 // spans returns one range for each origin, which has all its dots.
@@ -138,6 +150,9 @@ func (r *Reading) leaveOut(d Dot) {
 // LeaveOutRest notes all that another reading, of later versions, has left out.
 func (r *Reading) LeaveOutRest(rest Reading) {
 	r.except, r.spared = r.except.Union(rest.except), append(r.spared, rest.spared...)
+	for _, d := range rest.takers.Entries() {
+		r.noteTaker(d)
+	}
 }
 
 // NeedsFrontier reports whether a context of a record with this header depends on the replica's clock.
@@ -179,7 +194,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 		mayHaveTaken := r.taken || len(h.Gone) > 0 || !h.Bans.OnlyFirsts()
 		c.Except = filter(c.Except, func(left Range) bool {
 			return left.After < c.Seen.Last(left.Origin) ||
-				mayHaveTaken && left.Through == r.except.Last(left.Origin) && !f.Stable(left.Last())
+				mayHaveTaken && DotSet{left}.Has(Dot{left.Origin, r.takers[left.Origin]}) && !f.Stable(left.Last())
 		})
 	}
 	if len(c.Firsts) > 0 {
