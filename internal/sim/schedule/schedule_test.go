@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/sim/schedule"
 	"depotledger.example/depot/internal/storage/wal"
 )
@@ -147,7 +148,11 @@ func TestStateDeltasThatOnceHidAFork(t *testing.T) {
 func TestAForkIsFoundThoughItsMachineHasLostItsHashes(t *testing.T) {
 	for _, seed := range []uint64{7700415, 7700331} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if play(t, "TestSchedulesOfTroubledReverts", schedule.TroubledReverts(seed))[schedule.Fork] == 0 {
+			s := schedule.TroubledReverts(seed)
+			if seed == 7700415 { // at level 4 a citation ends the second life's origin before it writes, so nothing forks
+				s.Config.Level = format.Previous
+			}
+			if play(t, "TestSchedulesOfTroubledReverts", s)[schedule.Fork] == 0 {
 				t.Error("no member has found the fork")
 			}
 		})
