@@ -63,7 +63,7 @@ var layers = [][]string{
 	{"kv", "system/baseline", "transfer"},
 	{"system/declared"},
 	{"auth/role", "auth/issuer", "edge/link"},
-	{"gc", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
+	{"gc", "purge", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},
 	{"replication/wire", "datadir"},

@@ -10,10 +10,10 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// wasteBytesMin is the least saving for which a patch is worth rewriting. Only tests change it.
+// wasteBytesMin is the least saving for which a read asks for a collapse. Only tests change it.
 var wasteBytesMin = 1 << 10
 
-// Collapsible reports whether Collapse would change one of the versions that were read.
+// Collapsible reports whether Collapse would save much of one of the versions that were read, or free a ban.
 func (d *Document) Collapsible() bool {
 	return slices.ContainsFunc(d.versions, func(v *version) bool { return v.wasteful || v.banned })
 }
@@ -22,9 +22,10 @@ func (d *Document) Collapsible() bool {
 // Those of first makings do not count: every write from an edge has one, and a compaction drops it.
 func (d *Document) HasBans() bool { return !d.record.Bans.OnlyFirsts() }
 
-// Collapse returns a version, whose value is decoded, in less room: banned parts are cut by their numbers, and all that is dead is
-// dropped. No reader can tell it from the one before, and nor can a peer, so each replica collapses when it likes.
-// The value is shorter, or else it is the same.
+// Collapse returns a version, whose value is decoded, with nothing dead in it. Banned parts are cut by their numbers.
+// The names and values of all cut parts go, and so do the nulls and increments, which did their work as an edit.
+// No reader can tell the result from the version before, and nor can a peer, so each replica collapses when it likes.
+// A second collapse changes nothing.
 func Collapse(v causal.Version, bans causal.Bans) (causal.Version, error) {
 	parsed, err := parseVersion(v, bans)
 	if err != nil {
@@ -33,15 +34,18 @@ func Collapse(v causal.Version, bans causal.Bans) (causal.Version, error) {
 	if parsed.banned {
 		v.Apply(parsed.cutOfDead())
 	}
-	if parsed.wasteful && !v.Tombstone {
-		v.Value = parsed.shrunk()
+	if parsed.littered && len(parsed.parts) > 0 {
+		// A patch within a few bytes of a limit may have no room for its placeholders.
+		if shrunk := parsed.shrunk(); len(shrunk) <= BytesMax && (len(shrunk) < PathBytesMax/2 || Parses(shrunk)) {
+			v.Value = shrunk
+		}
 	}
 	return v, nil
 }
 
 // Shrink drops from a decoded value what the version's cut has taken. It leaves a plain value, which has no cut, as it is.
 func Shrink(v *causal.Version) {
-	if v.Cut != "" && len(v.Value) >= wasteBytesMin {
+	if v.Cut != "" {
 		*v, _ = Collapse(*v, nil) // a read reports the error
 	}
 }

@@ -24,8 +24,9 @@ type version struct {
 	causal.Version
 	parts []part
 	count int // of the parts that it was written with, dead or alive
-	// banned says that some part is dead only by a ban, and wasteful that most of the value is dead.
-	banned, wasteful bool
+	// banned says that some part is dead only by a ban, littered that the value has a field which is
+	// neither a live part nor an object, and wasteful that most of the value is dead.
+	banned, littered, wasteful bool
 }
 
 // ErrUnparsable says that a stored version is no patch. No sound replica makes one.
@@ -56,7 +57,8 @@ func (s *Scratch) parseVersion(v causal.Version, bans causal.Bans) (*version, er
 	if v.Cut != "" {
 		parsed.count = max(parsed.count, notedCount(parser.fields))
 	}
-	parsed.wasteful = len(parsed.parts)+1 < len(parser.fields) && parsed.wastes(len(v.Value))
+	parsed.littered = parsed.littered || len(parsed.parts) < parsed.count
+	parsed.wasteful = parsed.littered && parsed.wastes(len(v.Value))
 	if len(v.Value) > 2*parsed.memory() { // which its parts must not keep in memory
 		for i := range parsed.parts {
 			p := &parsed.parts[i]
@@ -75,6 +77,7 @@ func (s *Scratch) versionOf(v causal.Version, fields []field, bans causal.Bans) 
 	parsed.Version, parsed.parts = v, s.parts.take(v.Cut.Leaves(len(fields)))[:0]
 	for _, f := range fields {
 		if !f.isPart() {
+			parsed.littered = parsed.littered || f.kind != kindObject
 			continue
 		}
 		switch p := (part{field: f, of: parsed, number: parsed.count}); {

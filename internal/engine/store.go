@@ -36,6 +36,7 @@ type Store interface {
 	Checkpoint(ctx context.Context, files vfs.FS, dir string) error
 	Flush(ctx context.Context) error
 	Compact(ctx context.Context) error
+	Rewrite(ctx context.Context, key string, respell store.Respell) (next string, _ error)
 	FreeRoom()
 }
 

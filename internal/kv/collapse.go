@@ -17,7 +17,7 @@ func (db *DB) Collapse(record store.Record, f *causal.Frontier) (collapsed causa
 	cursor, pace, bytes := record.Cursor(), db.Pace(), 0
 	for collapsed.Header = cursor.Header.Clone(); cursor.Valid(); pace.Yield() {
 		stored, read := cursor.Take(true)
-		v, err := db.collapseVersion(stored, cursor.Header.Bans)
+		v, err := db.values.Purged(true, stored, cursor.Header.Bans)
 		if bytes += SiblingBytes + len(v.Value); !read || err != nil || bytes > collapsedBytesMax || db.eng.Context().Err() != nil {
 			return causal.Record{}, false, cursor.Err() // a read reports a patch that cannot be decoded
 		}
@@ -26,20 +26,4 @@ func (db *DB) Collapse(record store.Record, f *causal.Frontier) (collapsed causa
 	}
 	collapsed.TrimBans(f, func(causal.Origin) bool { return false })
 	return collapsed, worthwhile || len(collapsed.Bans) < len(cursor.Header.Bans) || bytes <= ItemBytesMax, cursor.Err()
-}
-
-// collapseVersion is document.Collapse for a version as it is stored.
-func (db *DB) collapseVersion(stored causal.Version, bans causal.Bans) (v causal.Version, err error) {
-	if v = stored; v.Tombstone {
-		return v, nil
-	} else if v.Value, err = db.values.Decode(stored.Value); err != nil {
-		return v, err
-	}
-	length := len(v.Value)
-	if v, err = document.Collapse(v, bans); len(v.Value) == length {
-		v.Value = stored.Value
-	} else if !v.Tombstone {
-		v.Value = db.values.EncodePlain(v.Value)
-	}
-	return v, err
 }

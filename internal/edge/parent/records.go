@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -122,6 +123,7 @@ func (p *Parent) decoded(versions []causal.Version) (live []causal.Version, _ er
 			value = bytes.Clone(value)
 		}
 		v.Value, v.Author = value, bytes.Clone(v.Author)
+		document.Shrink(&v)
 		live = append(live, v)
 	}
 	return live, nil

@@ -100,6 +100,7 @@ type job struct {
 	first    int           // of the virtual tables to merge
 	lasts    time.Duration // if there is no hurry
 	metadata []byte        // of the version that the partition is from
+	rewriter Rewriter      // if not nil, takes the place of the tree's operators
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
@@ -337,7 +338,9 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	p, first := j.partition, j.first
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words, rest: c.compactionRest(p.tables[first:], j.lasts)}
 	out.task.Budget, out.ifRoom = c.tree.opts.Budget, true
-	out.foldUnder(j.metadata)
+	if out.foldUnder(j.metadata); j.rewriter != nil {
+		out.operatorsOf = j.rewriter(j.metadata)
+	}
 	out.seqNum, out.bottom = newestSeqNum(p.tables[first:]), first == 0
 	if first == 0 {
 		out.style, out.bytesMax = BaseStyle, max(partitionBytes/tablesPerPartition, min(partitionBytes/2, tableBytesMin))

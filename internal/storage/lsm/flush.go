@@ -118,6 +118,9 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 // all of the key's entries, and alone if no older table will be left under it.
 func (t *Tree) writeFolded(m *merge, complete, alone bool, out *output) error {
 	e := sstable.Entry{Key: m.key, Whole: m.stack.whole || complete || alone, Age: less(out.seqNum, m.stack.seqNum)}
+	if out.operatorsOf != nil {
+		out.operator, out.longOperator = out.operatorsOf(m.key)
+	}
 	var err error
 	if t.opts.Long.tooLong(&m.stack) {
 		e, err = out.foldLong(m, e)

@@ -135,11 +135,13 @@ func (o *output) foldLong(m *merge, e sstable.Entry) (_ sstable.Entry, err error
 
 // foldShort folds the merge's current key into e, which becomes long if it has outgrown the usual form.
 func (o *output) foldShort(m *merge, e *sstable.Entry) (err error) {
-	if values := m.stack.values; o.bottom && len(values) == 1 && len(values[0]) > 0 && o.tree.opts.replicated(m.key) {
+	values, rewrites := m.stack.values, o.operatorsOf != nil
+	if len(values) == 1 && len(values[0]) > 0 && (rewrites || o.bottom && o.tree.opts.replicated(m.key)) {
 		m.stack.whole = false // so that the operator is called
 	}
 	e.Value, err = m.stack.fold(o.operator, e.Whole)
-	if form := o.tree.opts.Long; form != nil && len(m.stack.values) > 1 && len(e.Value) > form.ShortBytesMax && err == nil {
+	grown := len(values) > 1 || rewrites && len(values) == 1 && len(e.Value) > len(values[0])
+	if form := o.tree.opts.Long; form != nil && grown && len(e.Value) > form.ShortBytesMax && err == nil {
 		e.Value, err = form.Lengthen(e.Value)
 		e.Long = true
 	}

@@ -32,6 +32,8 @@ type output struct {
 	rest         func(taken int) time.Duration // after a slice of work
 	group        *disk.Group                   // if not nil, is left to sync the tables
 	ifRoom       bool                          // it fails where it would have waited for space
+	// operatorsOf, if not nil, is a Rewriter's, and sets the two operators for each key.
+	operatorsOf func(key []byte) (MergeOperator, LongOperator)
 
 	writer *sstable.Writer
 	ids    []uint64

@@ -20,6 +20,8 @@ type Operator struct {
 	// Flushed, unless it is nil, covers only edits that are among the changes of any whole record.
 	// The operator then trims such a record.
 	Flushed *causal.Frontier
+	// Respell, unless it is nil, gives each version of a whole record in other bytes, which read the same.
+	Respell func(causal.Version, causal.Bans) causal.Version
 }
 
 // A folding is the memory of one Fold.
@@ -34,7 +36,8 @@ var foldings = sync.Pool{New: func() any { return new(folding) }}
 // record's. If one is malformed, it returns the merge of the others and the error.
 func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread error) {
 	// Most of a transfer and a compaction is lone changes with nothing to drop. Whoever reads one parses it, and so finds any damage.
-	if len(changes) == 1 && (whole && m.Flushed == nil && causal.OnlyAdds(changes[0]) || causal.OneValue(changes[0])) {
+	lone := len(changes) == 1 && m.Respell == nil
+	if lone && (whole && m.Flushed == nil && causal.OnlyAdds(changes[0]) || causal.OneValue(changes[0])) {
 		return append(b, changes[0]...), nil
 	}
 	f := foldings.Get().(*folding)
@@ -66,13 +69,22 @@ func (m Operator) foldParsed(b []byte, changes [][]byte, whole bool, f *folding)
 			folded.Removes, folded.Cuts = folded.Removes[:0], folded.Cuts[:0]
 		}
 	}
-	if lists.Into(folded); whole && m.Flushed != nil {
+	if lists.Into(folded); whole {
+		m.respell(folded.Adds, folded.Bans)
+	}
+	if whole && m.Flushed != nil {
 		folded.Trim(m.Flushed, m.Stable)
 	}
 	if folded.CapGone(m.GoneMax); folded.Empty() {
 		return b, unread
 	}
 	return folded.Append(b), unread
+}
+
+func (m Operator) respell(versions []causal.Version, bans causal.Bans) {
+	for i := 0; i < len(versions) && m.Respell != nil; i++ {
+		versions[i] = m.Respell(versions[i], bans)
+	}
 }
 
 // ForgetSettled drops the Gone of a change that is about to be folded in, if that change is settled.
@@ -101,6 +113,7 @@ func (m Operator) FoldWide(out io.Writer, changes []wide.Operand, whole bool) ([
 		c := r.Load()
 		if whole {
 			c.Removes, c.Cuts = nil, nil
+			m.respell(c.Adds, header.Bans)
 		}
 		if !settled || len(c.Adds) > 0 && !c.Adds[0].Tombstone {
 			err = w.Add(c)

@@ -253,6 +253,8 @@ func (l *Log) Close() error {
 	l.stop()
 	l.workers.Wait()
 	l.witness.close()
+	l.writing.Lock() // a Roll may be under way
+	defer l.writing.Unlock()
 	return l.closeFiles()
 }
 

@@ -50,7 +50,7 @@ type Dictionaries struct {
 // New returns an engine's dictionaries. Values are encoded with none until Review has found one.
 func New(eng *engine.Engine) *Dictionaries {
 	d := &Dictionaries{eng: eng}
-	d.values.codec = envelope.NewCodec(d.Find)
+	d.values.codec, d.values.find = envelope.NewCodec(d.Find), d.Find
 	d.values.current.Store(&Encoder{codec: d.values.codec})
 	return d
 }

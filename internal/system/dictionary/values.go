@@ -13,6 +13,7 @@ import (
 // Values encodes what clients write, and decodes what they read. Between the two a value stays in its envelope.
 type Values struct {
 	codec   *envelope.Codec
+	find    func(envelope.ID) (*envelope.Dictionary, error)
 	current atomic.Pointer[Encoder]
 }
 
@@ -28,9 +29,6 @@ func (v *Values) Encoder() *Encoder { return v.current.Load() }
 
 // Append appends a value's envelope to b.
 func (e *Encoder) Append(b, value []byte) []byte { return e.codec.Append(b, value, e.dictionary) }
-
-// EncodePlain returns an envelope that needs no dictionary.
-func (v *Values) EncodePlain(value []byte) []byte { return v.codec.Append(nil, value, nil) }
 
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (v *Values) Decode(stored []byte) ([]byte, error) { return v.codec.Decode(stored) }
