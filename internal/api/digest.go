@@ -17,8 +17,7 @@ import (
 const digestPageMax = 2000
 
 // A digest sums up a range of keys. It depends on what they hold, and never on
-// how the replica pages them or how far it has trimmed. It takes values as they are
-// stored: their origin encoded them, so replicas that agree have the same bytes.
+// how the replica pages them or how far it has trimmed or recoded them.
 type digest struct {
 	until string // empty for no end
 	limit int

@@ -20,10 +20,11 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// A backup is the store's files between empty entries.
+// A backup is the store's files between empty entries, and at level 4 any retired dictionary that its values may name.
 const (
 	// backupOf is the folder of the first entry, whose name is the cluster's.
 	backupOf = "cluster/"
@@ -65,6 +66,18 @@ func (f *Folder) Backup(ctx context.Context, r *replica.Replica, w io.Writer) (e
 	})
 	if err != nil {
 		return err
+	}
+	dictionaries, err := r.Transfers().DictionariesBeside(snapshot)
+	if err != nil {
+		return err
+	}
+	for _, record := range dictionaries {
+		name := path.Join(replica.DictionariesDir, envelope.IDOf(record).String())
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(record)), Mode: 0o600}); err != nil {
+			return err
+		} else if _, err := archive.Write(record); err != nil {
+			return err
+		}
 	}
 	if err := archive.WriteHeader(&tar.Header{Name: backupEnd, Mode: 0o600}); err != nil {
 		return err
@@ -198,7 +211,12 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 			return err
 		}
 		folder, name := path.Split(header.Name)
-		if folder != replica.StoreDir+"/" || header.Typeflag != tar.TypeReg || name == "" || name[0] == '.' {
+		if folder == replica.DictionariesDir+"/" {
+			if err := unpackDictionary(files, files.PathJoin(files.PathDir(dir), replica.DictionariesDir), name, archive); err != nil {
+				return err
+			}
+			continue
+		} else if folder != replica.StoreDir+"/" || header.Typeflag != tar.TypeReg || name == "" || name[0] == '.' {
 			return fmt.Errorf("%q does not belong in a backup", header.Name)
 		}
 		err = disk.Replace(files, files.PathJoin(dir, name), func(w io.Writer) error {
@@ -209,6 +227,18 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 			return err
 		}
 	}
+}
+
+func unpackDictionary(files vfs.FS, dir, name string, archive io.Reader) error {
+	record, err := io.ReadAll(io.LimitReader(archive, envelope.BytesMax))
+	if err != nil {
+		return err
+	} else if envelope.IDOf(record).String() != name {
+		return fmt.Errorf("dictionary %q: %w", name, disk.ErrDamaged)
+	} else if err := disk.MakeDir(files, dir); err != nil {
+		return err
+	}
+	return disk.WriteFile(files, files.PathJoin(dir, name), record)
 }
 
 // readThrough checks every byte of a store that has been unpacked.

@@ -26,3 +26,9 @@ func (v View) HasIncrement(d causal.Dot) bool {
 	i, _ := slices.BinarySearchFunc(v.Increments, d, causal.Dot.Compare)
 	return i < len(v.Increments) && v.Increments[i].Origin == d.Origin
 }
+
+// OnlyIncrements reports whether a patch has no value, and removes none.
+func OnlyIncrements(patch []byte) bool {
+	fields, _, err := parsePatch(patch)
+	return err == nil && !slices.ContainsFunc(fields, func(f field) bool { return f.isPart() || f.kind == kindNull })
+}

@@ -184,6 +184,8 @@ func (d *delivery) deliver(a *arrival) bool {
 	if err := d.eng.heads.check(&a.Batch); err != nil {
 		d.refused = err
 		return true // so that it leaves the parking
+	} else if d.eng.admit(&a.Batch) != nil {
+		return true
 	}
 	d.heedCitations(&a.Batch)
 	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
@@ -212,6 +214,14 @@ func (d *delivery) commit() {
 		d.group.commit()
 		d.group = nil
 	}
+}
+
+// admit needs the write lock.
+func (eng *Engine) admit(b *causal.Batch) (err error) {
+	for i := 0; i < len(b.Edits) && err == nil && eng.hooks.Admit != nil; i++ {
+		err = eng.hooks.Admit(b.Edits[i].Key, b.Edits[i].Value)
+	}
+	return err
 }
 
 // checkLengths keeps out of the log a batch whose values could exhaust the memory of whoever reads them.

@@ -96,6 +96,9 @@ type Simulated struct {
 // Hooks are the calls that the engine makes to the packages above it. Any may be nil, and none may wait.
 // Prefer [Engine.Subscribe], which costs a writer nothing.
 type Hooks struct {
+	// Admit is asked of each value that is to go into the log or a record, while the write lock is held.
+	// If it refuses one, a peer's batch is dropped for a later replay to bring again.
+	Admit func(key string, value []byte) error
 	// Applying is shown each edit of a record, with its origin and that one's time, while the write lock is held. It must clone a key to keep it.
 	Applying func(e *causal.Edit, origin causal.Origin, made int64)
 	// Prefetch is told of a key that Applying will soon be shown.

@@ -130,6 +130,11 @@ func (g *Garbage) Rewrite(key string, whole causal.Record, at Moment, f *causal.
 				return
 			}
 		}
+		for i := 0; i < len(whole.Versions) && eng.hooks.Admit != nil; i++ {
+			if eng.hooks.Admit(key, whole.Versions[i].Value) != nil {
+				return
+			}
+		}
 		trimmed := whole.Change().Clone()
 		trimmed.Trim(f, f.Stable)
 		b.Put(key, trimmed.Record())

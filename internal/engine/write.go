@@ -69,6 +69,8 @@ func (eng *Engine) Write(ctx context.Context, write Write) (position uint64, err
 		return 0, err
 	} else if err := checkLengths(b); err != nil { // as every peer will
 		return 0, err
+	} else if err := eng.admit(b); err != nil {
+		return 0, eng.Explain(err)
 	}
 	b.First, b.Follows = first, eng.heads.link(first)
 	b.Time = max(eng.opts.EditTime(), frontier.LastStamp(first.Origin)) // an origin's stamps never fall

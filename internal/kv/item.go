@@ -193,7 +193,7 @@ func (s *Rest) next() (v causal.Version, err error) {
 		v, _ = s.cursor.Take(true)
 	}
 	if err = s.cursor.Err(); err == nil && s.stored {
-		v.Value, err = s.db.values.Stored(s.key, v)
+		v.Value, err = s.db.values.Comparable(s.key, v)
 	} else if err == nil {
 		v.Value, err = s.db.values.Of(s.key, v)
 	}

@@ -45,7 +45,7 @@ type Query struct {
 	KeysOnly bool
 	// NoContexts leaves each item's context empty, which saves most while records have floors.
 	NoContexts bool
-	// Stored asks for values in their envelopes, which are the same bytes at every replica (R18), and for no contexts.
+	// Stored asks for values as dictionary.Values.Comparable gives them, and for no contexts.
 	// Documents are merged all the same, since each replica rewrites their patches when it likes.
 	Stored bool
 }
@@ -336,7 +336,7 @@ func (s *storedItems) item(key string, record causal.Record) (Item, error) {
 	}
 	first := len(s.versions)
 	for _, v := range siblings {
-		value, err := s.values.Stored(key, v)
+		value, err := s.values.Comparable(key, v)
 		if err != nil {
 			return Item{}, err
 		} else if len(value) > cap(s.bytes)-len(s.bytes) {

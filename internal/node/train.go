@@ -18,7 +18,7 @@ func (n *Node) train(ctx context.Context, current *incarnation) {
 		return
 	}
 	if current.trainer == nil {
-		current.trainer = current.replica.Dictionaries().NewTrainer(n.opts.SampleBytes)
+		current.trainer = current.replica.NewTrainer(n.opts.SampleBytes)
 	}
 	if declared, err := current.trainer.Round(ctx); err != nil {
 		n.opts.Logger.Debug("a new dictionary could not be declared", "error", err)

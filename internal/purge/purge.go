@@ -2,7 +2,8 @@
 //
 // A compaction copies a live value's bytes as they are, and comes only where there have been many edits. So a patch
 // would keep its removed fields for as long as it had any other, and a quiet part of the store its deleted records.
-// A pass rewrites every partition in spare time, and respells each value. See journal/purging.md.
+// A pass rewrites every partition in spare time, and respells each value. That also frees
+// the values from retired dictionaries, which are then dropped. See journal/purging.md.
 package purge
 
 import (
@@ -24,6 +25,10 @@ import (
 // FileName is the file in the data folder that says when the last pass ended, and how far this one has come.
 const FileName = "purge.json"
 
+// Work that fails, or that finds it is too early, is followed by restPerWork times as much rest.
+// A failure is followed by failureRounds at least.
+const restPerWork, failureRounds = 100, 10
+
 // saved is what a restart goes on from.
 type saved struct {
 	// Ended is when the last pass did, or else when this file was first needed.
@@ -32,6 +37,8 @@ type saved struct {
 	Cut bool
 	// Banned says that a document may have lost a field that is yet to arrive.
 	Banned bool
+	// Recoded are the dictionaries that had been retired when the last pass began.
+	Recoded []string
 	// Next is the key from which the pass in progress goes on, or nil between passes.
 	Next []byte
 }
@@ -47,6 +54,7 @@ type Purger struct {
 	state    saved
 	unsaved  bool
 	installs uint64 // the engine's count, as of the last round
+	leaving  leaving
 	bans     stableWait
 }
 
@@ -96,8 +104,7 @@ func (p *Purger) Run() {
 	for rest := round; signal.Sleep(ctx, rest); {
 		began := time.Now()
 		if rest = round; p.round(ctx) != nil { // which has changed nothing that a reader sees
-			const restPerFailure, failureRounds = 100, 10
-			rest = min(max(restPerFailure*time.Since(began), failureRounds*round), time.Hour)
+			rest = min(max(restPerWork*time.Since(began), failureRounds*round), dictionary.PassRest(p.eng))
 		}
 	}
 }
@@ -107,7 +114,7 @@ func (p *Purger) round(ctx context.Context) error {
 	if p.eng.Volume().Full() || p.eng.Damage().Any() { // a damaged block may yet be read
 		return nil
 	}
-	if p.state.Next == nil && p.due() {
+	if retired := p.observeRetired(); p.state.Next == nil && (retired || p.due()) {
 		if err := p.begin(ctx); err != nil {
 			return err
 		}
@@ -117,7 +124,7 @@ func (p *Purger) round(ctx context.Context) error {
 			return err
 		}
 	}
-	return p.save()
+	return errors.Join(p.save(), p.dropRetired(ctx))
 }
 
 // observe brings the state up to date with what has happened since the last round.
@@ -149,26 +156,29 @@ func (p *Purger) due() bool {
 	return since >= dictionary.Lifetime || p.state.Cut && since >= dictionary.PassRest(p.eng)
 }
 
-// begin starts a pass over all that has been applied so far. The log begins new files, so that
-// it can drop the edits so far once they are stable, however slowly others follow.
+// begin starts a pass over all that has been applied so far.
 func (p *Purger) begin(ctx context.Context) error {
-	if log := p.eng.Log(); log.Sync(ctx, log.Head()) == nil {
-		_ = log.Roll() // which stops the replica, or else is put off for want of room
+	var recoded []string
+	for _, id := range p.dictionaries.Retired() {
+		recoded = append(recoded, id.String())
 	}
 	if err := p.flush(ctx); err != nil {
 		return err
 	}
-	p.state.Next, p.state.Cut, p.unsaved = []byte{}, false, true
+	p.state.Next, p.state.Cut, p.state.Recoded, p.unsaved = []byte{}, false, recoded, true
 	return nil
 }
 
-// flush puts every edit that the log has into the store's tables. It does not wait for room.
+// flush puts every edit so far into the store's tables, and does not wait for room. The log begins
+// new files, so that it can drop those edits once they are stable, however slowly others follow.
 func (p *Purger) flush(ctx context.Context) error {
 	ctx, cancel := p.eng.Volume().UnlessFull(ctx)
 	defer cancel()
-	if err := p.eng.Barrier(ctx); err != nil {
+	log := p.eng.Log()
+	if err := errors.Join(p.eng.Barrier(ctx), log.Sync(ctx, log.Head())); err != nil {
 		return err
 	}
+	_ = log.Roll() // whose failure stops the replica, unless it is only put off for want of room
 	return p.eng.Store().Flush(ctx)
 }
 

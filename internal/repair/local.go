@@ -10,8 +10,10 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/dictionary"
 	"depotledger.example/depot/internal/system/membership"
 	"depotledger.example/depot/internal/transfer"
 )
@@ -23,15 +25,27 @@ const Dir = "repair"
 // twice, and of the trimming queue. It is a [Replica].
 type Damage struct {
 	*engine.Damage
-	eng       *engine.Engine
-	members   *membership.Membership
-	transfers *transfer.Transfers
-	rechecked uint64 // FoundInSnapshots, as of the last recheck
+	eng          *engine.Engine
+	members      *membership.Membership
+	transfers    *transfer.Transfers
+	dictionaries *dictionary.Dictionaries
+	rechecked    uint64 // FoundInSnapshots, as of the last recheck
 }
 
 // NewDamage returns an engine's.
-func NewDamage(eng *engine.Engine, members *membership.Membership, transfers *transfer.Transfers) *Damage {
-	return &Damage{Damage: eng.Damage(), eng: eng, members: members, transfers: transfers}
+func NewDamage(
+	eng *engine.Engine, members *membership.Membership, transfers *transfer.Transfers, dictionaries *dictionary.Dictionaries,
+) *Damage {
+	return &Damage{Damage: eng.Damage(), eng: eng, members: members, transfers: transfers, dictionaries: dictionaries}
+}
+
+// AdmitDictionary is dictionary.Dictionaries.AdmitID.
+func (d *Damage) AdmitDictionary(id envelope.ID) error {
+	if err := d.eng.Enter(); err != nil {
+		return err
+	}
+	defer d.eng.Leave()
+	return d.dictionaries.AdmitID(id)
 }
 
 // CatchingUp reports whether a state delta is on its way in. One that has only been asked for may be refused.

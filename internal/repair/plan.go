@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -81,6 +82,8 @@ type heldCopy struct {
 	came   time.Time
 	lacked uint64    // of its edits, as of the last step; it cannot be used until that is zero
 	nearer time.Time // when that last fell
+
+	dictionaries []envelope.ID // that its values name
 }
 
 // An outcome is how a fetch has ended.

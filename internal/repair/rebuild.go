@@ -79,6 +79,13 @@ func (r *Repairer) rebuild(ctx context.Context, job *rebuild, clock causal.Clock
 	if p.have, err = r.narrow(job, clock); err != nil {
 		return err
 	}
+	for _, c := range job.copies {
+		for _, id := range c.dictionaries {
+			if err := r.Replica.AdmitDictionary(id); err != nil {
+				return err
+			}
+		}
+	}
 	dir := r.FS.PathJoin(r.Dir, "draft")
 	if err := errors.Join(disk.RemoveAll(r.FS, dir), r.makeDir(dir)); err != nil {
 		return err

@@ -13,12 +13,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wal"
 	"depotledger.example/depot/internal/transfer"
@@ -37,6 +39,8 @@ type Replica interface {
 	Log() *wal.Log
 	// Spares returns the second copies of own edits that no log has had.
 	Spares() []transfer.Spare
+	// AdmitDictionary fails unless values that name a dictionary may go into the store. A later call may succeed.
+	AdmitDictionary(envelope.ID) error
 
 	// These are the store's.
 	View(ctx context.Context, use func(*store.View) error) error
@@ -204,7 +208,7 @@ func (r *Repairer) fetch(ctx context.Context, f *fetch) (_ *heldCopy, bytes int6
 	}
 	if err == nil && len(label.Ranges) > 0 {
 		if err = s.finish(); err == nil {
-			return &heldCopy{Label: label, path: s.path}, bytes, nil
+			return &heldCopy{Label: label, path: s.path, dictionaries: s.dictionaries}, bytes, nil
 		}
 	}
 	s.discard()
@@ -240,10 +244,11 @@ func (r *Repairer) copyLocally(ctx context.Context, ask Ask, s *spool) (label La
 
 // A spool writes a copy to a table. It makes no file until there is something to write.
 type spool struct {
-	repairer  *Repairer
-	path      string
-	table     *store.Table
-	unchecked int64 // bytes since the room was checked
+	repairer     *Repairer
+	path         string
+	table        *store.Table
+	unchecked    int64         // bytes since the room was checked
+	dictionaries []envelope.ID // that its values name
 }
 
 func (s *spool) open() (err error) {
@@ -264,6 +269,11 @@ func (s *spool) put(p store.Piece) error {
 		s.unchecked = 0
 		if err := s.repairer.checkRoom(); err != nil {
 			return err
+		}
+	}
+	for i := range p.Change.Adds {
+		if id, needed := envelope.DictionaryOf(p.Change.Adds[i].Value); needed && !slices.Contains(s.dictionaries, id) {
+			s.dictionaries = append(s.dictionaries, id)
 		}
 	}
 	return s.table.ChangeSome(p.Key, &p.Change, p.More)

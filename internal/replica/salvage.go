@@ -77,11 +77,7 @@ func (s Salvager) Dictionary(id envelope.ID) (*envelope.Dictionary, error) {
 
 // SupplyDictionary declares one, unless the replica has its record.
 func (s Salvager) SupplyDictionary(ctx context.Context, dictionary *envelope.Dictionary) error {
-	versions, err := s.r.dictionaries.Declared(ctx)
-	if _, stored := versions[dictionary.ID]; !stored && err == nil {
-		_, err = s.r.dictionaries.Declare(ctx, dictionary)
-	}
-	return err
+	return s.r.dictionaries.Supply(ctx, dictionary)
 }
 
 // Records calls use with a walk from a key on, and a frontier that is no later than the walk.

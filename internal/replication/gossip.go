@@ -172,6 +172,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.workers.Go(g.keepTicking)
 	g.workers.Go(func() { g.guard.SettleEscrows(g.ctx, g.Round) })
 	g.workers.Go(g.keepPolicy)
+	g.workers.Go(g.borrowDictionaries)
 	g.workers.Go(g.forgetLostPolicy)
 	if len(g.Replica.Quarantined().Logs) > 0 {
 		g.workers.Go(g.keepHandingOver)

@@ -38,6 +38,8 @@ type link struct {
 	introduced introduction
 	acks       acks
 	policy     policyTalk
+
+	dictionaries dictionaryTalk
 	// floor is the peer's, as it last said. Gossip.mu guards it.
 	floor causal.Clock
 	// sent is the log position up to which the live lane has written to the connection.
@@ -185,6 +187,8 @@ func (l *link) hearNotice(notice byte, body []byte) error {
 		return l.hearTime(body)
 	case wire.NoticePolicyOffer, wire.NoticePolicyQuestion, wire.NoticePolicyNews:
 		return l.hearPolicy(notice, body)
+	case wire.NoticeDictionaryQuery, wire.NoticeDictionaryOffer, wire.NoticeDictionaryRequest, wire.NoticeDictionaryLoan:
+		return l.hearDictionary(notice, body)
 	}
 	return nil
 }

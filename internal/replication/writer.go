@@ -135,6 +135,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		}
 		w.queueRevoked(now)
 		w.queuePolicy()
+		w.queueDictionaries()
 		w.queueAck(wire.KindHolds, ack{Dot: question})
 		w.queueAck(wire.KindHeld, answer)
 		w.sentAt, err = now, w.conn.Flush()

@@ -3,6 +3,7 @@ package salvage
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -19,7 +20,7 @@ func (r *run) readDictionaries(f *folder) {
 	names, _ := r.FS.List(f.Dictionaries) // there may be no such folder
 	for _, name := range names {
 		record, err := disk.ReadFile(r.FS, r.FS.PathJoin(f.Dictionaries, name))
-		if err == nil && envelope.IDOf(record).String() == name {
+		if err == nil && strings.HasPrefix(name, envelope.IDOf(record).String()) {
 			r.noteDictionary(record)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/disk"
+	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
 	"depotledger.example/depot/internal/system/membership"
@@ -21,6 +22,9 @@ import (
 
 // The folders of state deltas, inside a replica's own.
 const IncomingDir, SnapshotsDir = "stage", "snapshots"
+
+// Folders are those, and the one in which a local delta is staged. Each holds values that the store may not.
+var Folders = []string{IncomingDir, SnapshotsDir, localDir}
 
 const (
 	// The terms hold three clocks, so they are not written again with each chunk.
@@ -149,7 +153,7 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
 	if _, err := s.eng.DurableClock(ctx); err != nil {
 		return err
 	}
-	if err := s.transfers.dictionaries.Keep(offer.Dictionaries); err != nil {
+	if err := s.transfers.dictionaries.BeforeDelta(ctx, offer.Dictionaries); err != nil {
 		return err
 	}
 	offer.Dictionaries = nil
@@ -307,6 +311,11 @@ func (s *IncomingDelta) stage(d *causal.Delta, held []causal.Version, own causal
 	for i := range s.change.Adds {
 		if err := s.eng.HeedCitations(s.eng.Context(), d.Key, &s.change.Adds[i]); err != nil {
 			return err
+		}
+		if id, needed := envelope.DictionaryOf(s.change.Adds[i].Value); needed {
+			if err := s.transfers.dictionaries.AdmitID(id); err != nil {
+				return err
+			}
 		}
 		// No watermark would come for a retired origin's tombstone, which is stable already.
 		if v := &s.change.Adds[i]; v.Tombstone && s.Offer.Clock[v.Dot.Origin] > 0 {

@@ -47,7 +47,7 @@ type Offer struct {
 	Bytes       int64  // about how much disk the asker needs
 	// Holes are the keys that the sender cannot read, in order. They become the asker's holes too.
 	Holes store.Ranges
-	// Roster and Dictionaries stand in for any records of those in the Holes.
+	// Roster and Dictionaries stand in for any records of those in the Holes, and for dictionaries that are retired.
 	Roster, Dictionaries [][]byte
 }
 

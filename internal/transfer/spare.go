@@ -95,6 +95,9 @@ type spareList struct {
 	dots []causal.Dot
 }
 
+// IsSpare reports whether a name in the replica's folder is that of a Spare's file.
+func IsSpare(name string) bool { return strings.HasPrefix(name, sparePrefix) }
+
 func (t *Transfers) sparePath(last causal.Dot) string { return t.eng.Path(sparePrefix + last.String()) }
 
 // Spares returns those that are kept.

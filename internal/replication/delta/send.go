@@ -120,7 +120,7 @@ func (s *Sender) openLeased(ctx context.Context, l *lease, fresh bool) (*replica
 // makeOffer reports whether the asker, in accepting, wants every key, and returns those that it names.
 func (s *Sender) makeOffer(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask) (full bool, named []string, err error) {
 	offer := snapshot.Offer(ask)
-	if err := s.Replica.Transfers().AddStandIns(ctx, &offer); err != nil {
+	if err := s.Replica.Transfers().AddStandIns(ctx, snapshot, &offer); err != nil {
 		return false, nil, err
 	}
 	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {

@@ -20,6 +20,14 @@ const NoticeTime byte = 13
 // NoticeLateness has the sender's protocol.Lateness, whenever that changes. It is zero until then.
 const NoticeLateness byte = 30
 
+// The notices by which a member borrows a retired dictionary. The last has its record, and the others its ID.
+const (
+	NoticeDictionaryQuery byte = iota + 70
+	NoticeDictionaryOffer
+	NoticeDictionaryRequest
+	NoticeDictionaryLoan
+)
+
 // QueueNotice queues a notice on a link.
 func QueueNotice(conn *transport.Conn, notice byte, body []byte) {
 	conn.Queue(KindPing, []byte{notice}, body)

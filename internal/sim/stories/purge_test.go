@@ -9,9 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
-	"depotledger.example/depot/internal/purge"
 	"depotledger.example/depot/internal/sim"
-	"depotledger.example/depot/internal/storage/disk"
 )
 
 const secret = "Priyanka Raghunathan"
@@ -125,14 +123,10 @@ func TestAPassGoesOnAfterAPowerCutAtAnyStep(t *testing.T) {
 	}
 }
 
-// ageLastPass restarts a member as if its last pass had been earlier by some time, and lets it run for a while.
-func ageLastPass(c *sim.Cluster, m *sim.Member, by time.Duration) {
+// sleepStopped lets a long time pass while the only member is stopped, and then lets that run for a while.
+func sleepStopped(c *sim.Cluster, m *sim.Member, d time.Duration) {
 	c.Must(m.Stop())
-	var state struct{ Ended time.Time }
-	path := sim.DataDir + "/" + purge.FileName
-	c.Must(disk.Load(m.Disk.FS(), path, &state))
-	state.Ended = state.Ended.Add(-by)
-	c.Must(disk.Save(m.Disk.FS(), path, state))
+	c.Sleep(d)
 	m.Start()
 	c.Rounds(100)
 }
@@ -145,9 +139,9 @@ func TestAStoreIsRewrittenOnlyMonthlyUnlessFieldsAreRemoved(t *testing.T) {
 		fillWith(c, a, 1000)
 		a.Patch("wagon", `{"km":1}`, causal.Context{})
 		a.Put("driver", "x", a.Get("driver").Context)
-		ageLastPass(c, a, 29*24*time.Hour)
+		sleepStopped(c, a, 29*24*time.Hour)
 		check(c, passes(a) == 0 && len(a.Remains(secret, nil)) > 0, "there have been %d passes", passes(a))
-		ageLastPass(c, a, 24*time.Hour)
+		sleepStopped(c, a, 24*time.Hour)
 		check(c, passes(a) == 1 && len(a.Remains(secret, nil)) == 0, "%d passes have left %v", passes(a), a.Remains(secret, nil))
 	})
 }

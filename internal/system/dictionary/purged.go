@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Lifetime is the longest that deleted data stays in a store, with no pass over it.
+	// Lifetime is the longest that a dictionary is used, and that a store goes without a pass.
 	Lifetime = 30 * 24 * time.Hour
 	// restPerEntry is some hundreds of times what it takes to purge an entry. It comes to a day for 40 million.
 	restPerEntry = 2 * time.Millisecond
@@ -25,31 +25,34 @@ func PassRest(eng *engine.Engine) time.Duration {
 	return min(max(rest, restRoundsMin*eng.Options().Round), Lifetime)
 }
 
-// Purged returns a stored version without the bytes that no reader can see: a patch loses its dead fields.
+// Purged returns a stored version without the bytes that no reader can see. A patch loses its dead fields, and a value
+// that names a retired dictionary is coded with the oldest live one, which its renewal trained on the whole store.
 // bans are its record's. With an error it returns the version as it was.
 func (v *Values) Purged(isPatch bool, stored causal.Version, bans causal.Bans) (causal.Version, error) {
-	if stored.Tombstone || !isPatch {
+	c := v.of.catalog.Load()
+	id, coded := envelope.DictionaryOf(stored.Value)
+	recodes := coded && c.isRetired(id)
+	if stored.Tombstone || !isPatch && !recodes {
 		return stored, nil
 	}
 	value, err := v.Decode(stored.Value)
-	if err != nil {
-		return stored, err
-	}
 	purged := stored
-	purged.Value = value
-	if purged, err = document.Collapse(purged, bans); err != nil {
+	if purged.Value = value; isPatch && err == nil {
+		purged, err = document.Collapse(purged, bans)
+	}
+	var dictionary *envelope.Dictionary
+	switch {
+	case err != nil:
 		return stored, err
-	} else if purged.Tombstone {
+	case purged.Tombstone:
 		return purged, nil
-	} else if bytes.Equal(purged.Value, value) {
+	case !recodes && bytes.Equal(purged.Value, value):
 		purged.Value = stored.Value
 		return purged, nil
-	}
-	var dictionary *envelope.Dictionary // the value's own, on which its edit has depended everywhere
-	if id, needed := envelope.DictionaryOf(stored.Value); needed {
-		if dictionary, err = v.find(id); err != nil {
-			return stored, err
-		}
+	case recodes && len(c.live) > 0:
+		dictionary = c.live[0]
+	case coded && !recodes:
+		dictionary, _ = v.of.Find(id) // which has just decoded it
 	}
 	purged.Value = v.codec.Append(nil, purged.Value, dictionary)
 	return purged, nil

@@ -7,13 +7,14 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
 // Values encodes what clients write, and decodes what they read. Between the two a value stays in its envelope.
 type Values struct {
 	codec   *envelope.Codec
-	find    func(envelope.ID) (*envelope.Dictionary, error)
+	of      *Dictionaries
 	current atomic.Pointer[Encoder]
 }
 
@@ -65,11 +66,16 @@ func NeverDecodes(err error) bool {
 	return errors.Is(err, envelope.ErrUndecodable) && !errors.Is(err, engine.ErrDamaged)
 }
 
-// Stored returns a version's envelope. It fails as a read would if the replica lacks the dictionary for that.
-func (v *Values) Stored(key string, version causal.Version) ([]byte, error) {
-	if v.codec.Ready(version.Value) {
+// Comparable returns bytes for a version that are the same at every member, and fails as a read would if the replica lacks
+// its dictionary. At level 3 they are its envelope, as release 3.0 has it. From level 4 each member recodes when it likes.
+func (v *Values) Comparable(key string, version causal.Version) ([]byte, error) {
+	ready := v.codec.Ready(version.Value)
+	if ready && v.of.eng.Format().Level() < format.Current {
 		return version.Value, nil
 	}
-	_, err := v.Of(key, version)
-	return version.Value, err
+	value, err := v.Of(key, version)
+	if ready && err != nil { // it never decodes, and so is never recoded
+		return version.Value, nil
+	}
+	return value, err
 }
