@@ -309,6 +309,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Edge8: A backlog hardly crossed a slow line](bug-edge8-backlog-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Edge8b: An edge's large write never crossed a line under 4 kB/s](bug-edge8b-large-write-on-a-slow-line.md) | 2027-01-09 | Fixed |
 | [Edge9: A member that caught up never collapsed a document](bug-edge9-never-collapsed.md) | 2027-01-09 | Fixed |
+| [Erase1: Deleted names stayed in the compression dictionaries](bug-erase1-deleted-names-stay-in-the-dictionaries.md) | 2027-01-10 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Extreme1: An edge's losing `$max` cuts the best value that survives](bug-extreme1-edge-cuts-for-a-lost-value.md) | 2027-01-09 | Fixed |
 | [Field1: The test of a run across machines failed on a starved machine](bug-field1-start-chosen-too-soon.md) | 2027-01-09 | Fixed |

@@ -165,15 +165,22 @@ func (c *Contents) writeStore(ctx context.Context, dataDir string, catalog recor
 // train returns the dictionary that a cluster would have learned from the catalog, if any.
 func train(catalog records.Catalog) *envelope.Dictionary {
 	var sample [][]byte
+	var keys []string
 	for bytes, random := 0, rand.New(rand.NewPCG(catalog.Seed, 1)); bytes < envelope.SampleBytes; {
 		if len(sample) == catalog.Records {
 			return nil
 		}
 		i := random.IntN(catalog.Records)
 		sample = append(sample, catalog.AppendValue(nil, catalog.Key(i), records.NewID(records.Founder, i)))
-		bytes += len(sample[len(sample)-1])
+		bytes, keys = bytes+len(sample[len(sample)-1]), append(keys, catalog.Key(i).String())
+		if catalog.Values == records.Documents {
+			keys[len(keys)-1] = document.Prefix + keys[len(keys)-1]
+		}
 	}
-	return envelope.NewCodec(nil).Improve(nil, sample, func() {})
+	if d := envelope.NewCodec(nil).Improve(nil, sample, func() {}); d != nil {
+		return d.Keyed(d.Generation, keys) // or the cluster would renew it at once
+	}
+	return nil
 }
 
 func writeRecord(s *store.Store, path, key string, value []byte, dot causal.Dot) error {

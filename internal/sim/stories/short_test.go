@@ -15,6 +15,7 @@ func TestMain(m *testing.M) {
 		"TestACopiedDiskBecomesReadyThoughItsOnlyPeerIsFull",
 		"TestADamagedLogGoesOnceAllThatItHeldHasComeFromPeers",
 		"TestADamagedLogLosesOnlyTheOwnEditsThatCannotBeRead",
+		"TestADeletedNameLeavesTheDictionariesOfEveryMemberAndBackup",
 		"TestADictionaryWhoseRecordIsLostEverywhereIsDeclaredAgain",
 		"TestAFullDiskStrandsNoOwnEditThatHasLeftTheLog",
 		"TestAHungSenderIsLeftForAnother",
