@@ -68,6 +68,15 @@ func (counts Counts) Join(other Counts) Counts {
 // Keep returns the counts that are chosen.
 func (counts Counts) Keep(chosen func(Count) bool) Counts { return filter(counts, chosen) }
 
+// Bare returns the counts without their times and authors, as an offset or a context has them.
+func (counts Counts) Bare() Counts {
+	counts = slices.Clone(counts)
+	for i := range counts {
+		counts[i].Time, counts[i].Author = 0, ""
+	}
+	return counts
+}
+
 // at returns an edit's own counts with its dot, time and author, which the edit leaves out of them.
 func (counts Counts) at(dot Dot, time int64, author []byte) Counts {
 	if len(counts) == 0 {

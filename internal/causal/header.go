@@ -19,7 +19,7 @@ type Header struct {
 	Floor int64
 	Bans  Bans
 	// Sums and Offsets are the counter table. A field's increments come to each origin's running sum, less its
-	// offset, which is the part that writes have replaced. Neither is ever trimmed: an old disk may bring a later sum.
+	// offset, which is the part that writes have replaced. Only DropSpent trims them.
 	Sums, Offsets Counts
 }
 

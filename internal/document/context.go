@@ -18,7 +18,7 @@ func (d *Document) Context(f *causal.Frontier) causal.Context {
 	})
 	ctx := reading.Context(&d.record.Header, f)
 	named, summary := summarize(d.counts())
-	ctx.Counts, ctx.Summary = bare(named), summary
+	ctx.Counts, ctx.Summary = named.Bare(), summary
 	return ctx.WithParts(d.PartsShown(f))
 }
 
@@ -42,12 +42,3 @@ func (d *Document) NeedsFrontier() bool { return d.record.NeedsFrontier() }
 
 // counts returns the later of each running sum and its offset. A write that replaces the counter leaves those as its offsets.
 func (d *Document) counts() causal.Counts { return d.record.Sums.Join(d.record.Offsets) }
-
-// bare returns counts without their times and authors.
-func bare(counts causal.Counts) causal.Counts {
-	counts = slices.Clone(counts)
-	for i := range counts {
-		counts[i].Time, counts[i].Author = 0, ""
-	}
-	return counts
-}

@@ -131,7 +131,12 @@ func (d *draft) increment(f field) {
 // offsets returns how much of each running sum the write replaces: just what its context had seen. An origin may be adding
 // to its sum at this moment, or long since. An offset that the record has already is left out: the edit waits for its writer.
 func (d *draft) offsets() causal.Counts {
-	return d.counts.Keep(func(c causal.Count) bool { return d.scope().covers(c.Path) && !d.doc.record.Offsets.Covers(c) })
+	return d.counts.Keep(func(c causal.Count) bool { return d.scope().covers(c.Path) && !d.isReplaced(c) })
+}
+
+// isReplaced reports whether an earlier write has replaced all of a count.
+func (d *draft) isReplaced(c causal.Count) bool {
+	return d.doc.record.Offsets.Covers(c) || d.doc.record.HasDropped(c, d.Frontier.HasEnded)
 }
 
 // checkExact refuses a write that would replace something of which its context cannot say how much it saw.
@@ -142,7 +147,7 @@ func (d *draft) checkExact(summarized bool) error {
 		}
 	}
 	for _, m := range d.Context.Mixed {
-		if d.scope().covers(m.Path) && !d.doc.record.Offsets.Covers(m) {
+		if d.scope().covers(m.Path) && !d.isReplaced(m) {
 			return fmt.Errorf("the context's increment of %q went into one sum with others that it has not seen: %w", m.Path, ErrReadAgain)
 		}
 	}

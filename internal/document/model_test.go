@@ -23,7 +23,7 @@ func TestEveryDepotShowsTheDocumentsThatTheSlowModelDoes(t *testing.T) {
 }
 
 func TestEveryDepotShowsTheCountersThatTheSlowModelDoes(t *testing.T) {
-	causaltest.Run(t, counterPatches, 300, "writes with offsets")
+	causaltest.Run(t, counterPatches, 300, "writes with offsets", "merges that drop a spent sum")
 }
 
 func TestContextsWithSummariesReplaceWhatTheSlowModelDoes(t *testing.T) {

@@ -112,7 +112,7 @@ func likeliestToChange(counts causal.Counts) []int {
 	return places
 }
 
-func digest(counts causal.Counts) uint64 { return xxhash.Sum64(bare(counts).Append(nil)) }
+func digest(counts causal.Counts) uint64 { return xxhash.Sum64(counts.Bare().Append(nil)) }
 
 func (s summary) encode() string {
 	b := codec.AppendFixed(nil, s.digest)
@@ -150,5 +150,5 @@ func (d *Document) expand(seen causal.Tally) (_ causal.Counts, whole bool) {
 	if digest(rest) != s.digest {
 		return seen.Counts, false
 	}
-	return seen.Counts.Join(bare(rest)), true
+	return seen.Counts.Join(rest.Bare()), true
 }

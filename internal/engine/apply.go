@@ -87,6 +87,9 @@ func (g *group) add(b *causal.Batch, encoded, note []byte) {
 // record appends the merge operand of a batch's i-th edit. It reads nothing, unless that is a remaking's note.
 func (g *group) record(b *causal.Batch, i int) {
 	e, dot := &b.Edits[i], b.Dot(i)
+	if len(e.Carried) > 0 { // by a salvage at a member that had expired, and lacked those sums
+		e.Carried = e.Carried.NewTo(g.eng.history.Covers, func(o causal.Origin) bool { return g.eng.store.BorrowFrontier().HasEnded(o) })
+	}
 	b.ChangeInto(&g.change, i)
 	if g.change.Removes = g.eng.removals.sift(e.Key, g.change.Removes); !g.change.Empty() {
 		g.writes.Change(e.Key, g.change)

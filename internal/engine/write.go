@@ -28,6 +28,8 @@ type Write struct {
 	// Note, if set, returns the write's idempotency record, which shares the batch's log entry so that the two are
 	// durable together. It begins with its ID, as codec.AppendBytes writes that.
 	Note func(causal.Head) []byte
+
+	rotates bool // it ends the origin, and yet is not this incarnation's last
 }
 
 // A writer is the state of this member's own writes. The write lock guards it.
@@ -74,7 +76,11 @@ func (eng *Engine) Write(ctx context.Context, write Write) (position uint64, err
 	}
 	b.First, b.Follows = first, eng.heads.link(first)
 	b.Time = max(eng.opts.EditTime(), frontier.LastStamp(first.Origin)) // an origin's stamps never fall
-	return w.commitOwn(ctx, *b, write.Note)
+	if position, err = w.commitOwn(ctx, *b, write.Note); err == nil && write.rotates {
+		eng.Renew()
+		w.ended = false
+	}
+	return position, err
 }
 
 // WriteUnasked makes an edit about origins as the present origin's next, unless draft declines. No feed or watch shows such an edit.
@@ -95,6 +101,23 @@ func (eng *Engine) WriteUnasked(ctx context.Context, draft func(causal.Dot, *cau
 		return err
 	}
 	return eng.log.Sync(ctx, position)
+}
+
+// Rotate ends an origin with an edit, if that is still the present one, and goes on under a new one.
+func (eng *Engine) Rotate(ctx context.Context, origin causal.Origin) error {
+	_, err := eng.Write(ctx, Write{
+		Arrived: eng.Gaps(), rotates: true,
+		Draft: func(first causal.Dot, _ *causal.Frontier) (*causal.Batch, error) {
+			if err := eng.origins.Check(); err != nil || first.Origin != origin {
+				return nil, err
+			}
+			return &causal.Batch{Edits: []causal.Edit{{Key: causal.EndKey, Versionless: true}}}, nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return eng.log.Sync(ctx, eng.log.Head())
 }
 
 // refusal returns why a write of key cannot be made now, if it cannot.

@@ -9,8 +9,6 @@ package purge
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -33,10 +31,18 @@ const restPerWork, failureRounds = 100, 10
 type saved struct {
 	// Ended is when the last pass did, or else when this file was first needed.
 	Ended time.Time
-	// Cut says that a document may have lost a field since the last pass began.
+	// Cut says that a document may have lost a field, or have a sum that can go, since the last pass began.
 	Cut bool
-	// Banned says that a document may have lost a field that is yet to arrive.
-	Banned bool
+	// Unsettled says that there will be more to purge once the edits so far are stable: a field that
+	// was banned before it arrived, or a spent sum.
+	Unsettled bool
+	// Level is the member's, as of the last round.
+	Level int
+	// Spent is about how many sums have been spent since the last urgent pass. Those can go once their
+	// origins have ended. It is at least 1 for a store that may have some.
+	Spent uint64
+	// Urgent says that those are so many that the pass need not rest, once the edits so far are stable.
+	Urgent bool
 	// Recoded are the dictionaries that had been retired when the last pass began.
 	Recoded []string
 	// Next is the key from which the pass in progress goes on, or nil between passes.
@@ -45,51 +51,25 @@ type saved struct {
 
 // A Purger decides when a replica's store is rewritten, and has that done.
 type Purger struct {
-	eng          *engine.Engine
-	dictionaries *dictionary.Dictionaries
-	cut, banned  atomic.Bool // as in saved, since the last round
-	passes       atomic.Uint64
+	eng            *engine.Engine
+	dictionaries   *dictionary.Dictionaries
+	cut, unsettled atomic.Bool // as in saved, since the last round
+	spent          atomic.Uint64
+	passes         atomic.Uint64
 
 	// These are Run's.
 	state    saved
 	unsaved  bool
 	installs uint64 // the engine's count, as of the last round
 	leaving  leaving
-	bans     stableWait
-}
-
-// A stableWait tells when all the edits that a replica had at some moment have become stable. By then it also has
-// every edit that any member had made before it heard of those, unless that member has expired.
-type stableWait struct{ mark causal.Clock }
-
-// over takes the moment at its first call, and again at the call after it has reported true.
-func (w *stableWait) over(eng *engine.Engine) bool {
-	if w.mark == nil {
-		w.mark = eng.Clock()
-	}
-	if len(eng.Origins().With(eng.Watermark()).Lacking(w.mark)) > 0 {
-		return false
-	}
-	w.mark = nil
-	return true
+	ends     int // origins that had ended, at the last look
+	lookIn   int // rounds until the next
+	settling stableWait
 }
 
 // New returns the purger of an engine. It must be shown each edit from the engine's recovery on.
 func New(eng *engine.Engine, dictionaries *dictionary.Dictionaries) *Purger {
 	return &Purger{eng: eng, dictionaries: dictionaries}
-}
-
-// Applying is shown each edit, while the write lock is held.
-func (p *Purger) Applying(e *causal.Edit) {
-	takes := func(a causal.Awaited) bool { return a.Effect != causal.Leaves }
-	switch {
-	case !document.IsKey(e.Key):
-	case len(e.Bans) > 0:
-		p.banned.Store(true)
-		p.cut.Store(true)
-	case !p.cut.Load() && slices.ContainsFunc(e.Awaits, takes):
-		p.cut.Store(true)
-	}
 }
 
 // Passes counts those that have ended since this start.
@@ -99,7 +79,7 @@ func (p *Purger) Passes() uint64 { return p.passes.Load() }
 func (p *Purger) Run() {
 	ctx, round := p.eng.Context(), p.eng.Options().Round
 	if disk.Load(p.eng.Volume(), p.eng.Path(FileName), &p.state) != nil {
-		p.state, p.unsaved = saved{Ended: time.Now(), Cut: p.hasDocuments()}, true
+		p.state, p.unsaved = saved{Ended: time.Now()}, true
 	}
 	for rest := round; signal.Sleep(ctx, rest); {
 		began := time.Now()
@@ -125,35 +105,6 @@ func (p *Purger) round(ctx context.Context) error {
 		}
 	}
 	return errors.Join(p.save(), p.dropRetired(ctx))
-}
-
-// observe brings the state up to date with what has happened since the last round.
-func (p *Purger) observe() {
-	state, installs := &p.state, p.eng.Installs()
-	installed := installs != p.installs // another member's patches come as that member had them
-	if p.installs = installs; (p.cut.Swap(false) || installed && p.hasDocuments()) && !state.Cut {
-		state.Cut, p.unsaved = true, true
-	}
-	if state.Banned && p.bans.over(p.eng) { // so the banned fields have come
-		state.Banned, state.Cut, p.unsaved = false, true, true
-	}
-	if !state.Banned && p.banned.Swap(false) {
-		state.Banned, p.unsaved = true, true
-	}
-	if state.Ended.After(time.Now()) { // the clock has been set back
-		state.Ended, p.unsaved = time.Now(), true
-	}
-}
-
-func (p *Purger) hasDocuments() bool {
-	records := p.eng.Store().SoundRecords(document.Prefix)
-	found := records.Valid() && strings.HasPrefix(records.Key(), document.Prefix)
-	return records.Close() != nil || found
-}
-
-func (p *Purger) due() bool {
-	since := time.Since(p.state.Ended)
-	return since >= dictionary.Lifetime || p.state.Cut && since >= dictionary.PassRest(p.eng)
 }
 
 // begin starts a pass over all that has been applied so far.

@@ -189,6 +189,7 @@ func (p *replay) apply(e *wal.Entry) error {
 		key := b.Edits[i].Key
 		at := sort.Search(len(ranges), func(i int) bool { return ranges[i].From > key })
 		if at > 0 && ranges[at-1].Holds(key) && !b.Edits[i].LeavesNoRecord() {
+			b.Edits[i].Carried = b.Edits[i].Carried.NewTo(p.have.Covers, p.draft.HasEnded)
 			if err := p.draft.Change(key, b.Change(i)); err != nil {
 				return err
 			}

@@ -130,6 +130,7 @@ func (k *record) read(readers readers, mine store.Record, at *causal.Frontier) (
 	err := errors.Join(heads.Err(), k.narrowDrops(own))
 	for _, c := range k.copies {
 		c.replay()
+		k.reconcile(c, own)
 		k.join(c)
 	}
 	return own, err

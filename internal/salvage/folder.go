@@ -52,6 +52,8 @@ type folder struct {
 
 	// clock and watermark are the store's, with the retired origins. last is all that it is known to have held.
 	clock, watermark, last causal.Clock
+	// stored is the store's frontier, or nil if it has none.
+	stored *causal.Frontier
 	// tips has each origin's last batch that can be read, and certain the counters up to which no fork can concern it.
 	tips    map[causal.Origin]causal.Head
 	certain causal.Clock
@@ -192,7 +194,7 @@ func (r *run) openStore(f *folder) (err error) {
 // readStore goes through all the records, so that every hole is known before a key is judged. It returns the roster's values.
 func (r *run) readStore(f *folder) (facts [][]byte, err error) {
 	progress, retirements := f.store.Progress(), f.store.Retirements()
-	f.clock, f.watermark = retirements.Expand(progress.Clock), progress.Watermark
+	f.clock, f.watermark, f.stored = retirements.Expand(progress.Clock), progress.Watermark, f.store.Frontier()
 	for origin := range f.clock {
 		f.watermark.Raise(retirements.End(origin).Dot) // only stable origins are retired
 	}

@@ -45,9 +45,10 @@ type IncomingDelta struct {
 	IncomingState
 	eng       *engine.Engine
 	transfers *Transfers
-	origins   []causal.Origin // of the Offer's clock, in order
-	sender    causal.Clock    // that clock with its retired origins, once offered has worked it out
-	asking    atomic.Bool     // no offer has been accepted yet
+	origins   []causal.Origin          // of the Offer's clock, in order
+	sender    causal.Clock             // that clock with its retired origins, once offered has worked it out
+	ended     func(causal.Origin) bool // by either clock, once reconcile has worked that out
+	asking    atomic.Bool              // no offer has been accepted yet
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	chunk      *disk.Group
@@ -265,6 +266,7 @@ func (s *IncomingDelta) join(d *causal.Delta, own causal.Cover) error {
 			held = s.held.PeekNarrow()
 		}
 		if held != nil && !split && s.Split.Key == "" { // nearly always, and it needs no pages
+			s.reconcile(d, held.Sums, own)
 			err := cmp.Or(s.held.Err(), s.stage(d, held.Versions, own, false))
 			if err == nil {
 				s.endRecord(d.Key, found)
@@ -272,7 +274,9 @@ func (s *IncomingDelta) join(d *causal.Delta, own causal.Cover) error {
 			return err
 		}
 		s.versions = s.held.PeekAfter(held).Cursor()
-		s.versions.SkipThrough(s.Split.Dot)
+		if s.versions.SkipThrough(s.Split.Dot); s.Split.Key == "" { // only the first piece has the whole header
+			s.reconcile(d, s.versions.Header.Sums, own)
+		}
 	}
 	if split && d.Through.Compare(s.Split.Dot) <= 0 {
 		return nil // it is being sent again
@@ -296,6 +300,19 @@ func (s *IncomingDelta) join(d *causal.Delta, own causal.Cover) error {
 		s.endRecord(d.Key, found)
 	}
 	return nil
+}
+
+// reconcile allows for the spent sums that either side has dropped (R32).
+func (s *IncomingDelta) reconcile(d *causal.Delta, held causal.Counts, own causal.Cover) {
+	if len(d.Sums)+len(held) == 0 {
+		return
+	}
+	if s.ended == nil { // no end is delivered before the install, but the present origin may make its own
+		present, mine := s.eng.Origin(), s.eng.Frontier()
+		theirs := causal.Frontier{Lives: s.Offer.Lives, Retirements: mine.Retirements.With(s.Offer.Retirements...)}
+		s.ended = func(o causal.Origin) bool { return o == present || mine.HasEnded(o) || theirs.HasEnded(o) }
+	}
+	d.Header = d.Header.Reconciled(held, own, causal.Cover{Clock: s.offered()}, s.ended)
 }
 
 // endRecord moves past a key that has been staged whole. held says that this replica has it.

@@ -154,6 +154,8 @@ func (d *Depot) Join(sender *Depot) { d.JoinInPieces(sender, math.MaxInt) }
 func (d *Depot) JoinInPieces(sender *Depot, versions int) {
 	before, full := d.Frontier(), !d.Clock.CoversAll(sender.Watermark)
 	lacked := func(v causal.Version) bool { return !d.Covers(v.Dot) }
+	offered := sender.Frontier()
+	ended := func(o causal.Origin) bool { return before.HasEnded(o) || offered.HasEnded(o) }
 	keys := slices.Concat(slices.Collect(maps.Keys(d.stacks)), slices.Collect(maps.Keys(sender.stacks)))
 	slices.Sort(keys)
 	for _, key := range slices.Compact(keys) {
@@ -162,6 +164,7 @@ func (d *Depot) JoinInPieces(sender *Depot, versions int) {
 			continue
 		}
 		delta, held := causal.NewDelta(key, record, d.Cover), d.Record(key).Versions
+		delta.Header = delta.Reconciled(d.Record(key).Sums, d.Cover, sender.Cover, ended)
 		for rest := record.Versions; len(rest) > versions; rest = rest[versions:] {
 			piece, last, n := causal.Delta{}, rest[versions-1].Dot, 0
 			for n < len(held) && held[n].Dot.Compare(last) <= 0 {

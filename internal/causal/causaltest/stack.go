@@ -87,7 +87,7 @@ func (d *Depot) Stored(key string) causal.Record {
 }
 
 func (d *Depot) operator() merge.Operator {
-	return merge.Operator{Stable: d.Watermark.Covers, GoneMax: d.GoneMax}
+	return merge.Operator{Stable: d.Watermark.Covers, GoneMax: d.GoneMax, DropsSpent: true}
 }
 
 func isWide(o operand) bool { return o.Long }

@@ -59,6 +59,7 @@ type World struct {
 	wrongClocks bool // wall clocks are far ahead or behind, and jump
 	calm        bool // the watermark seldom moves, as while a member is away
 	partials    bool
+	cleanStops  bool  // most restarts end their origins first
 	burst       int   // the most batches that a link brings at once
 	msPerTick   int64 // with zero, a hundred steps share each stamp
 
@@ -86,6 +87,7 @@ func NewWorld(seed uint64, kind Kind, reached map[string]int) *World {
 	}
 	w.expiry, w.restores, w.wrongClocks, w.calm, w.partials = w.oneIn(2), w.oneIn(3), w.oneIn(2), w.oneIn(2), w.oneIn(2)
 	w.keys, w.msPerTick = []string{"axle", "brake"}[:1+w.IntN(2)], w.Int64N(3)
+	w.cleanStops = seed%3 == 0
 	w.burst = []int{6, 100}[w.IntN(2)]
 	for _, key := range w.keys {
 		w.histories[key] = &History{}
@@ -153,6 +155,10 @@ func (w *World) step() (err error) {
 		for k := range w.sides {
 			w.sides[k] = w.IntN(3) / 2
 		}
+	case n < 88 && w.cleanStops:
+		w.batches = append(w.batches, d.Make(causal.Edit{Key: causal.EndKey, Versionless: true}))
+		w.log(d, "ends its origin")
+		w.restart(d)
 	case n < 89:
 		w.restart(d)
 	case n < 91:
@@ -338,6 +344,8 @@ func (w *World) merge(d *Depot, key string) {
 	if n == 0 {
 		return
 	}
+	sums := len(d.Record(key).Sums)
+	defer func() { w.count("merges that drop a spent sum", len(d.Record(key).Sums) < sums) }()
 	switch from := w.IntN(n) * w.IntN(2); w.IntN(8) {
 	case 0:
 		d.Widen(key, w.IntN(n))
@@ -401,7 +409,8 @@ func (w *World) heal() error {
 		for _, key := range w.keys {
 			d.Rewrite(key, w.kind.Collapse(d.Record(key), d.Frontier()))
 			d.Compact(key)
-			if r := d.Stored(key); len(r.Siblings()) != len(r.Versions) || len(r.Gone) > 0 || r.Floor != 0 || w.hasSpentBan(d, r) {
+			r := d.Stored(key)
+			if len(r.Siblings()) != len(r.Versions) || len(r.Gone) > 0 || r.Floor != 0 || w.hasSpentBan(d, r) || hasSpentSum(d, r) {
 				return fmt.Errorf("%s at %s is stable, and keeps %+v", key, d.Origin, r)
 			}
 		}
@@ -410,6 +419,14 @@ func (w *World) heal() error {
 		}
 	}
 	return nil
+}
+
+// hasSpentSum reports whether a record keeps an offset that hides all there is of an origin which has ended.
+func hasSpentSum(d *Depot, r causal.Record) bool {
+	return slices.ContainsFunc(r.Offsets, func(offset causal.Count) bool {
+		origin := offset.Dot.Origin
+		return d.lives[origin].Last == causal.Ended && r.Sums.Find(offset.Path, origin).Dot.Counter <= offset.Dot.Counter
+	})
 }
 
 // hasSpentBan reports whether a record bans only what has all arrived. A restore may have lost the rest for good.

@@ -180,7 +180,10 @@ func orphansOf(key string, was, is causal.Record, commit wire.Commit, now time.T
 		}
 	}
 	sums := map[causal.Dot]map[string]int64{}
-	for _, sum := range was.Sums.Keep(func(c causal.Count) bool { return !is.Sums.Covers(c) && !was.Offsets.Covers(c) }) {
+	lost := func(c causal.Count) bool { // a parent that covers a sum has only dropped it, once it was spent
+		return !is.Sums.Covers(c) && !was.Offsets.Covers(c) && (commit.GivenUp || !commit.Clock.Covers(c.Dot))
+	}
+	for _, sum := range was.Sums.Keep(lost) {
 		if sums[sum.Dot] == nil {
 			sums[sum.Dot] = map[string]int64{}
 		}

@@ -20,6 +20,8 @@ type Operator struct {
 	// Flushed, unless it is nil, covers only edits that are among the changes of any whole record.
 	// The operator then trims such a record.
 	Flushed *causal.Frontier
+	// DropsSpent lets it trim spent sums too. Every peer must then reconcile what it joins, which release 3.0 does not.
+	DropsSpent bool
 	// Respell, unless it is nil, gives each version of a whole record in other bytes, which read the same.
 	Respell func(causal.Version, causal.Bans) causal.Version
 }
@@ -73,6 +75,9 @@ func (m Operator) foldParsed(b []byte, changes [][]byte, whole bool, f *folding)
 		m.respell(folded.Adds, folded.Bans)
 	}
 	if whole && m.Flushed != nil {
+		if m.DropsSpent && len(folded.Offsets) > 0 && folded.Settled(m.Stable) {
+			folded.DropSpent(m.Flushed, m.Stable)
+		}
 		folded.Trim(m.Flushed, m.Stable)
 	}
 	if folded.CapGone(m.GoneMax); folded.Empty() {
@@ -136,6 +141,9 @@ func (m Operator) trimWide(header *causal.Header, changes []wide.Operand) (settl
 	}
 	if header.TrimBans(m.Flushed, func(o causal.Origin) bool { return live[o] }); settled {
 		header.ForgetGone()
+	}
+	if settled && m.DropsSpent {
+		header.DropSpent(m.Flushed, m.Stable)
 	}
 	return settled, r.Err()
 }

@@ -18,13 +18,18 @@ type Draft struct {
 	ranges []Range
 	tables *lsm.Draft
 	joins  int
+	// at is the store's frontier, which covers every copy.
+	at *causal.Frontier
 }
 
 // NewDraft returns a draft in which some ranges, which are in order, have no records.
 // It writes in dir, an empty folder on the store's file system that the caller removes.
 func (s *Store) NewDraft(dir string, ranges []Range) *Draft {
-	return &Draft{store: s, dir: dir, ranges: ranges, tables: s.tree.NewDraft(dir)}
+	return &Draft{store: s, dir: dir, ranges: ranges, tables: s.tree.NewDraft(dir), at: s.Frontier()}
 }
+
+// HasEnded is that of the store's frontier, when the draft was begun.
+func (d *Draft) HasEnded(o causal.Origin) bool { return d.at.HasEnded(o) }
 
 // Close lets go of the draft's files.
 func (d *Draft) Close() { d.tables.Close() }
@@ -50,7 +55,7 @@ func (d *Draft) Join(have causal.Clock, path string, copied causal.Clock) error 
 	if err != nil {
 		return err
 	}
-	j := join{have: have, copied: copied, out: out}
+	j := join{have: have, copied: copied, ended: d.HasEnded, out: out}
 	mine, theirs := d.store.walk(d.tables.Walk(), ""), d.store.walk(source.Walk(), "")
 	for i := 0; i < len(d.ranges) && err == nil; i++ {
 		err = j.joinRange(d.ranges[i], mine, theirs)
@@ -64,6 +69,7 @@ func (d *Draft) Join(have causal.Clock, path string, copied causal.Clock) error 
 // A join writes the changes that bring records at one clock up to their join with those of a copy.
 type join struct {
 	have, copied causal.Clock
+	ended        func(causal.Origin) bool
 	out          *Table
 }
 
@@ -100,6 +106,7 @@ func (j join) joinRange(keys Range, mine, theirs *Records) error {
 // joinRecord holds only a page of each record at a time.
 func (j join) joinRecord(key string, held, sent Cursor) error {
 	have, copied := causal.Cover{Clock: j.have}, causal.Cover{Clock: j.copied}
+	sent.Header = sent.Header.Reconciled(held.Header.Sums, have, copied, j.ended)
 	for more := true; more; sent.Header = sent.Header.ForLaterPiece() {
 		page := sent.Page(Limit{Bytes: pieceBytes, Values: func(d causal.Dot) bool { return !j.have.Covers(d) }})
 		rest := causal.NewDelta(key, page, have)

@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/merge"
 	"depotledger.example/depot/internal/storage/wide"
@@ -47,7 +48,10 @@ func (s *Store) operatorUnder(metadata []byte) mergeOperator {
 	if retirements.Checksum() != p.retirements { // a later one may cover edits that these tables lack
 		retirements = nil
 	}
-	return mergeOperator{Stable: stable, GoneMax: cmp.Or(s.opts.GoneMax, GoneStoredMax), Flushed: p.frontier(retirements)}
+	return mergeOperator{
+		Stable: stable, GoneMax: cmp.Or(s.opts.GoneMax, GoneStoredMax), Flushed: p.frontier(retirements),
+		DropsSpent: s.opts.Format.Disk() == format.Current,
+	}
 }
 
 // fold is an lsm.MergeOperator. Only records have changes: all else is set whole.

@@ -192,11 +192,11 @@ func (b *Baselines) Declare(ctx context.Context) error {
 	return err
 }
 
-// End is for a clean stop. If contexts may cover the present origin by stamp, it ends that with
-// an edit, so that they need never list it. It returns once that edit is on the disk, and no write is taken after it.
-func (b *Baselines) End(ctx context.Context) error {
+// End is for a clean stop. It ends the present origin with an edit if that is wanted, or if contexts may cover it by stamp,
+// so that they need never list it. It returns once that edit is on the disk, and no write is taken after it.
+func (b *Baselines) End(ctx context.Context, wanted bool) error {
 	eng, origin := b.eng, b.eng.Origin()
-	if !b.Named().IsOpen(origin) && !b.newest.Load().IsOpen(origin) {
+	if !wanted && !b.Named().IsOpen(origin) && !b.newest.Load().IsOpen(origin) {
 		return nil
 	}
 	return eng.WriteUnasked(ctx, func(next causal.Dot, _ *causal.Frontier) (causal.Edit, bool) {
