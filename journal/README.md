@@ -51,7 +51,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Store a document as its patches](document-layout.md) | 2027-01-05 | In force, but counters are now [in the header](headers-and-ranges.md) |
 | [Keep a counter as a running sum for each origin, and fold those by generations](counters.md) | 2027-01-05 | Replaced by [making no more folds](undo-folding.md) |
 | [Make no more folds of counters, and let them grow](undo-folding.md) | 2027-01-05 | In force, but counters are now [in the header](headers-and-ranges.md), and only [a migration](migration.md) reads a fold |
-| [Keep a deleted counter's sums, and stay in format 3](keep-spent-sums.md) | 2027-01-09 | In force |
+| [Keep a deleted counter's sums, and stay in format 3](keep-spent-sums.md) | 2027-01-09 | Replaced by [dropping those of origins that have ended](drop-spent-sums.md) |
+| [Drop the spent sums of origins that have ended](drop-spent-sums.md) | 2027-01-10 | In force |
 | [Count for the status at a fixed rate, and only while somebody asks](a-census-at-a-fixed-rate.md) | 2027-01-10 | In force |
 | [Keep `$max` and `$min` as parts that thin their rivals](max-and-min.md) | 2027-01-08 | In force |
 | [Keep an index of conflicts, so that finding them is no scan](conflict-index.md) | 2027-01-05 | In force |

@@ -1,6 +1,6 @@
 # Keep a deleted counter's sums, and stay in format 3
 
-2027-01-09. In force.
+2027-01-09. Replaced by [dropping those of origins that have ended](drop-spent-sums.md).
 
 **The problem.** A deleted document keeps its running sums and their offsets for good ([Guide1](bugs/bug-guide1-deleted-counters.md)), and a live one a sum for each start ([Audit6](bugs/bug-audit6-a-counter-keeps-a-sum-for-each-start.md)).
 

@@ -2,7 +2,7 @@ package causal
 
 // A running sum is spent once its offset has reached it, as after a delete. The pair adds nothing to the total, but the
 // offset must stay for as long as a later sum could come, and after a crash a backup may have one. An origin that has
-// made its EndKey edit has no later sum anywhere, so its spent sums can go (R32).
+// made its EndKey edit has no later sum anywhere, so its spent sums can go (R36).
 //
 // A replica that has an origin's end has had all of that origin's sums. So where its table lacks one, that was spent.
 // Whatever puts two replicas' tables together must go by that, or the other's copy would count again.

@@ -8,7 +8,7 @@ import (
 )
 
 // This file models the ways to drop a deleted counter's running sum, and searches every history of each for a wrong total.
-// No release drops one. journal/keep-spent-sums.md has the decision that rests on these results.
+// journal/keep-spent-sums.md has the results, and causal/spent.go the rule that they allow.
 
 // A modelCount is a sum or an offset of the model's one origin, up to its edit n.
 type modelCount struct{ n, amount int8 }

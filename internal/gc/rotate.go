@@ -10,7 +10,7 @@ import (
 	"depotledger.example/depot/internal/format"
 )
 
-// A spent sum is dropped only once its origin has ended (R32). So a member that keeps running ends its origin now and
+// A spent sum is dropped only once its origin has ended (R36). So a member that keeps running ends its origin now and
 // then. That costs one more sum in each live counter that it goes on to change, and so is done only when it frees many.
 const (
 	// spentMin sums take about 25 kB at every member.

@@ -392,3 +392,34 @@ func TestManyCutsAndBansMakeNoLargePartOfAStateDeltaOrARepair(t *testing.T) {
 		}
 	})
 }
+
+// One copy has the sum alone, and the other has dropped it with its offset. The log has neither the delete nor the sum.
+func TestARepairBringsBackNoCountThatOneOfItsCopiesHasDropped(t *testing.T) {
+	for _, staleFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			d, stale, dropped := NewDepot(t, 1, Restful), NewDepot(t, 2, Restful), NewDepot(t, 3, Restful)
+			dropped.Patch(`{"hours":{"$inc":3},"note":"spoilt"}`, causal.Context{})
+			Must(t, dropped.Rotate(t.Context(), dropped.Origin()))
+			stale.Transfer(dropped)
+			stale.Patch(`{"km":1}`, causal.Context{})
+			dropped.Patch(`{"hours":null}`, dropped.MustGet(WorldDocument).Context)
+			dropped.Stabilise()
+			dropped.Compact()
+			if record, err := dropped.Store().Get(WorldDocument); err != nil || len(record.Sums) > 0 {
+				t.Fatalf("the sum has not been dropped: %v", err)
+			}
+			d.Transfer(stale)
+			d.Transfer(dropped)
+			d.Compact()
+			rot(d, "spoilt")
+			if staleFirst {
+				d.Repair(stale, dropped)
+			} else {
+				d.Repair(dropped, stale)
+			}
+			if got := string(d.MustGet(WorldDocument).Document.JSON); got != `{"km":1,"note":"spoilt"}` {
+				t.Errorf("the document is %s", got)
+			}
+		})
+	}
+}

@@ -2,7 +2,7 @@ package salvage
 
 import "depotledger.example/depot/internal/causal"
 
-// reconcile allows for the spent sums that a folder or the replica has dropped (R32). The folder's copy loses the counts
+// reconcile allows for the spent sums that a folder or the replica has dropped (R36). The folder's copy loses the counts
 // that the replica has dropped, and gains an offset for each of the replica's sums that the folder has. A table shows
 // nothing by what it lacks if its key has been given up or cannot be read, or if a dot may have been used twice.
 func (k *record) reconcile(c *copyOf, mine *held) {

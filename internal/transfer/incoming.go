@@ -302,7 +302,7 @@ func (s *IncomingDelta) join(d *causal.Delta, own causal.Cover) error {
 	return nil
 }
 
-// reconcile allows for the spent sums that either side has dropped (R32).
+// reconcile allows for the spent sums that either side has dropped (R36).
 func (s *IncomingDelta) reconcile(d *causal.Delta, held causal.Counts, own causal.Cover) {
 	if len(d.Sums)+len(held) == 0 {
 		return

@@ -358,7 +358,8 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Gate7: An edge's status showed any token its prefixes](bug-gate7-an-edges-prefixes.md) | 2027-01-09 | Fixed |
 | [Gate8: An edge could not read what root had allowed](bug-gate8-a-strict-umask.md) | 2027-01-09 | Fixed |
 | [Gate9: One page of the feed could read the whole log](bug-gate9-unbounded-page.md) | 2027-01-09 | Fixed |
-| [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Open |
+| [Guide1: Deleted documents that had counters are never trimmed](bug-guide1-deleted-counters.md) | 2027-01-09 | Fixed |
+| [Guide1b: A deleted counter stays if an edge changed it, or a start that crashed](bug-guide1b-counters-of-crashed-starts.md) | 2027-01-10 | Open |
 | [Halt1: Spares expired before their site could learn of a restore](bug-halt1-spares-expire-before-the-news.md) | 2027-01-09 | Fixed |
 | [Halt3: An edge that its own writes had filled stayed full](bug-halt3-an-edges-own-writes-keep-it-full.md) | 2027-01-09 | Fixed |
 | [Halt4: A tablet that saves to many keys have filled may pull nothing more](bug-halt4-a-full-tablet-pulls-nothing.md) | 2027-01-09 | Open |

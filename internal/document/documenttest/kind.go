@@ -116,6 +116,8 @@ func (Documents) Show(r causal.Record) (facts []string, all any) {
 	doc := Merge(r)
 	view := doc.View()
 	view.Sources = doc.Sources()
+	r.Sums = r.Sums.Keep(func(sum causal.Count) bool { return !r.Offsets.Covers(sum) })
+	view.Increments = Merge(r).View().Increments // each replica drops the spent ones when it likes
 	return Facts(view), view
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"depotledger.example/depot/internal/bugtest"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/format"
@@ -185,5 +186,17 @@ func TestASalvageEntersADeleteWhoseSumsItsFolderHasDropped(t *testing.T) {
 		a.WantDoc(order(0), `{"hours":3}`)
 		a.Salvage(folder)
 		wantOnlySecondOrder(a)
+	})
+}
+
+func TestADeletedCounterGoesThoughItsOriginCrashed(t *testing.T) {
+	bugtest.ExpectFailure(t, "Guide1b", "the spent sums to go", func(t *testing.T) {
+		sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+			a := c.Members[0]
+			bookHours(a, 1)
+			a.PowerCut()
+			a.Start()
+			deleteAndDrop(c, a)
+		})
 	})
 }
