@@ -134,6 +134,11 @@ func (w *writer) nextDot() causal.Dot {
 	return causal.Dot{Origin: origin, Counter: eng.history.Last(origin) + 1}
 }
 
+// Month returns 30 days, or what a simulation has in their place.
+func (o *Options) Month() time.Duration {
+	return cmp.Or(time.Duration(o.MonthRounds)*o.Round, 30*24*time.Hour)
+}
+
 // EditTime returns the time for an edit that is made now.
 func (o *Options) EditTime() int64 {
 	now := time.Now

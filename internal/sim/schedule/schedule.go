@@ -110,6 +110,14 @@ func Dictionaries(seed uint64) *Schedule {
 	return s
 }
 
+// Purging returns a schedule of dictionaries or of counters in which a month passes every few rounds. So dictionaries
+// are renewed and dropped, origins end, and stores are purged, amid the faults.
+func Purging(seed uint64) *Schedule {
+	s := [...]func(uint64) *Schedule{Dictionaries, Counters}[seed%2](seed)
+	s.Config.MonthRounds = 4 << (seed / 2 % 3)
+	return s
+}
+
 // slowRate, in bytes a second, just lets the records of SlowTransfers through within the bound.
 const slowRate = 12 << 10
 

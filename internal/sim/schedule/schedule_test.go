@@ -45,6 +45,10 @@ func TestSchedulesOfDictionaries(t *testing.T) {
 	playMany(t, schedule.Dictionaries, (*schedules+2)/3, schedule.NewDictionary, schedule.RangeRepair, schedule.StateDelta, schedule.FullResync)
 }
 
+func TestSchedulesOfPurges(t *testing.T) {
+	playMany(t, schedule.Purging, (*schedules+5)/6, schedule.DroppedDictionary, schedule.ExactDocument, schedule.FullResync)
+}
+
 func TestSchedulesOfRottingDisks(t *testing.T) {
 	playMany(t, schedule.Rotting, (*schedules+1)/2, schedule.Damaged, schedule.RangeRepair)
 }

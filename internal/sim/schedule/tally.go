@@ -39,6 +39,8 @@ const (
 
 	// Only the schedules of Dictionaries reach this.
 	NewDictionary Path = "runs that came to use a second dictionary"
+	// Only the schedules of Purging reach this.
+	DroppedDictionary Path = "runs that had dropped a retired dictionary"
 
 	// Only the schedules of Documents reach these.
 	ExactDocument Path = "reads of patched documents that had one right answer"
@@ -99,7 +101,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, Escrow, LifeRecovered, ExactDocument, QueryCompared, IndexBuilding, LackedStable, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, DroppedDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, Escrow, LifeRecovered, ExactDocument, QueryCompared, IndexBuilding, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
@@ -125,6 +127,9 @@ func (p *play) countRepairs() {
 		p.reached[Resume] += int(s.Repair.Resumes)
 		if d := n.Replica().Dictionaries().InUse(); d != nil && d.Generation > 1 {
 			p.reached[NewDictionary]++
+		}
+		if held, _, _ := n.Replica().Dictionaries().Held(); len(held) < len(n.Replica().Dictionaries().Retired()) {
+			p.reached[DroppedDictionary]++
 		}
 		p.reached[RangeRepair] += int(s.Damage.RepairedParts)
 		p.reached[Spool] += int(s.Repair.SpooledEdits)

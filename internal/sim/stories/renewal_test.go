@@ -13,7 +13,6 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 	"depotledger.example/depot/internal/storage/envelope"
-	"depotledger.example/depot/internal/system/dictionary"
 )
 
 // inspector is short enough to be one of a dictionary's phrases.
@@ -123,7 +122,7 @@ func TestADictionaryIsRenewedAfterAMonthThoughItsKeysLive(t *testing.T) {
 		for i := range exams {
 			a.Put(examKey(i), prose(1, i), a.Get(examKey(i)).Context)
 		}
-		sleepStopped(c, a, dictionary.Lifetime-time.Hour)
+		sleepStopped(c, a, 30*24*time.Hour-time.Hour)
 		check(c, inUse(a).ID == old.ID, "it was renewed early")
 		sleepStopped(c, a, time.Hour)
 		awaitDropped(c, old, a)

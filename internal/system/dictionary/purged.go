@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// Lifetime is the longest that a dictionary is used, and that a store goes without a pass.
-	Lifetime = 30 * 24 * time.Hour
 	// These are some hundreds of times what it takes to purge an entry and a byte. They come to a day for 40 million records.
 	restPerEntry, restPerByte = 2 * time.Millisecond, 2 * time.Microsecond
 	// restRoundsMin keeps a small store from being flushed and rewritten all the time.
@@ -22,7 +20,7 @@ const (
 // PassRest returns how far apart passes over an engine's store must be, to take under 1% of a core.
 func PassRest(eng *engine.Engine) time.Duration {
 	rest := time.Duration(eng.Store().Entries())*restPerEntry + time.Duration(eng.Store().Size())*restPerByte
-	return min(max(rest, restRoundsMin*eng.Options().Round), Lifetime)
+	return min(max(rest, restRoundsMin*eng.Options().Round), eng.Options().Month())
 }
 
 // Purged returns a stored version without the bytes that no reader can see. A patch loses its dead fields, and a value

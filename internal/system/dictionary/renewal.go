@@ -1,6 +1,7 @@
 package dictionary
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -39,19 +40,27 @@ type renewal struct {
 // beginRenewal returns a renewal if one is due.
 func (t *Trainer) beginRenewal() *renewal {
 	c := t.dictionaries.catalog.Load()
-	if t.sinceLook++; t.sinceLook < lookRounds || t.eng.Format().Level() < format.Current || t.eng.Damage().Any() {
+	month, every := t.eng.Options().Month(), cmp.Or(t.eng.Options().MonthRounds/4, lookRounds)
+	if t.sinceLook++; t.sinceLook < every || t.eng.Format().Level() < format.Current || t.eng.Damage().Any() {
 		return nil
 	}
 	if t.sinceLook = 0; len(c.revived) > 0 {
 		return &renewal{replaces: c.revived, declared: true}
 	}
-	mayBeEarly := c.restedFor(PassRest(t.eng))
+	mayBeEarly := c.restedFor(PassRest(t.eng), month)
 	due := func(d *envelope.Dictionary) bool {
-		return len(d.Keys) == 0 || t.dictionaries.age(d.ID) >= Lifetime || mayBeEarly && t.halfDeleted(d.Keys)
+		return len(d.Keys) == 0 || t.dictionaries.age(d.ID) >= month || mayBeEarly && t.halfDeleted(d.Keys)
 	}
 	if !slices.ContainsFunc(c.live, due) {
 		return nil
 	}
+	return c.newRenewal()
+}
+
+// Renew has the next rounds replace every dictionary, whether or not that is due. The level must be 4.
+func (t *Trainer) Renew() { t.renewal = t.dictionaries.catalog.Load().newRenewal() }
+
+func (c *catalog) newRenewal() *renewal {
 	r := &renewal{next: firstClientKey, stride: 1}
 	for _, d := range slices.Backward(c.live) {
 		r.replaces = append(r.replaces, d.ID)
@@ -61,10 +70,10 @@ func (t *Trainer) beginRenewal() *renewal {
 
 // restedFor reports whether the last retirement is long enough ago for an early renewal. The wait doubles with each
 // recent one, since in a queue half of every sample is soon deleted, and each renewal costs every member a pass.
-func (c *catalog) restedFor(rest time.Duration) bool {
-	recent, sinceLast := 0, Lifetime
+func (c *catalog) restedFor(rest, month time.Duration) bool {
+	recent, sinceLast := 0, month
 	for _, at := range c.retired {
-		if since := time.Since(at).Abs(); since < Lifetime {
+		if since := time.Since(at).Abs(); since < month {
 			recent, sinceLast = recent+1, min(sinceLast, since)
 		}
 	}

@@ -14,7 +14,9 @@ import (
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/replica"
 	. "depotledger.example/depot/internal/replica/replicatest"
 	"depotledger.example/depot/internal/storage/dict"
 	"depotledger.example/depot/internal/storage/envelope"
@@ -39,8 +41,9 @@ func TestAnEditThatDeclaresTooLongAValueIsNeverLogged(t *testing.T) {
 }
 
 // A digest hashes what a Stored scan returns.
-func TestAStoredScanHasEveryValueAsItsOriginEncodedIt(t *testing.T) {
-	york, leeds := NewDepot(t, 1, Roomy), NewDepot(t, 2, Roomy)
+func TestAStoredScanHasEveryValueAsItsOriginEncodedItUntilLevel4(t *testing.T) {
+	level3 := func(o *replica.Options) { o.Format = format.At(format.Previous) }
+	york, leeds := NewDepot(t, 1, Roomy, level3), NewDepot(t, 2, Roomy, level3)
 	var want []string
 	for i := range 1000 { // the last key is wide, and has more than an item holds
 		value := strings.Repeat("pad ", i%60) + rand.Text()
@@ -73,6 +76,10 @@ func TestAStoredScanHasEveryValueAsItsOriginEncodedIt(t *testing.T) {
 	}
 	if !slices.Equal(got, want) || !reflect.DeepEqual(stored(york), stored(leeds)) || len(stored(york)[59]) >= len(want[59]) {
 		t.Error("the envelopes are not those that were written")
+	}
+	Must(t, leeds.Format().Raise())
+	if !slices.EqualFunc(stored(leeds), want, func(got []byte, want string) bool { return string(got) == want }) {
+		t.Error("at level 4 the values are not decoded")
 	}
 }
 
