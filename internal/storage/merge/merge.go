@@ -44,6 +44,9 @@ func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread
 	}
 	f := foldings.Get().(*folding)
 	defer foldings.Put(f)
+	if m.Respell != nil {
+		return m.foldParsed(b, changes, whole, f)
+	}
 	rules := causal.SpliceRules{Stable: m.Stable, GoneMax: m.GoneMax, Whole: whole, Trim: m.Flushed != nil}
 	if spliced, usual := f.splicer.Merge(b, changes, rules); usual {
 		return spliced, nil
