@@ -53,6 +53,8 @@ type SpliceRules struct {
 	GoneMax int
 	// Whole says that the changes are all of their record's, and Trim that the result is then trimmed.
 	Whole, Trim bool
+	// Ended, unless it is nil, has a record that is to be trimmed declined if it may have a spent sum to drop.
+	Ended *Frontier
 }
 
 // spliceBytesMax keeps a Splicer's memory small. Above it the usual merge's fixed costs no longer matter.
@@ -88,6 +90,10 @@ func (s *Splicer) Merge(b []byte, changes [][]byte, rules SpliceRules) (_ []byte
 	}
 	if rules.Whole {
 		c.removes, c.cuts = c.removes[:0], c.cuts[:0]
+	}
+	if rules.Whole && rules.Ended != nil && len(c.offsets) > 0 && c.settled(rules.Stable) &&
+		slices.ContainsFunc(c.offsets, func(o splicedCount) bool { return rules.Ended.HasEnded(o.dot.Origin) }) {
+		return b, false
 	}
 	if rules.Whole && rules.Trim && c.hasRemains() && c.settled(rules.Stable) {
 		c.ForgetGone()

@@ -21,7 +21,8 @@ func (y yard) learn() *envelope.Dictionary {
 		sample = append(sample, []byte(worn(n)))
 	}
 	dictionaries := y.a.Node().Replica().Dictionaries()
-	_, err := dictionaries.Declare(y.T.Context(), envelope.NewCodec(nil).Improve(nil, sample, func() {}))
+	trained := envelope.NewCodec(nil).Improve(nil, sample, func() {})
+	_, err := dictionaries.Declare(y.T.Context(), trained.Keyed(1, []string{wagon})) // one with no keys is renewed at once
 	y.Must(err)
 	if y.Rounds(3); dictionaries.InUse() == nil {
 		y.T.Fatal("the dictionary is not in use")

@@ -48,6 +48,9 @@ func (m Operator) Fold(b []byte, changes [][]byte, whole bool) (_ []byte, unread
 		return m.foldParsed(b, changes, whole, f)
 	}
 	rules := causal.SpliceRules{Stable: m.Stable, GoneMax: m.GoneMax, Whole: whole, Trim: m.Flushed != nil}
+	if m.DropsSpent {
+		rules.Ended = m.Flushed
+	}
 	if spliced, usual := f.splicer.Merge(b, changes, rules); usual {
 		return spliced, nil
 	}
