@@ -90,7 +90,6 @@ type Simulated struct {
 	// TickRounds, unless it is zero, is the rounds between two ticks. A baseline then comes as often, if it gains anything.
 	TickRounds int
 	// MonthRounds, unless it is zero, stands for the month after which a dictionary is renewed and a store is purged.
-	// Any origin that has made a sum then ends too.
 	MonthRounds int
 	// BeforeCompaction may put one off, so that a table stays as it is.
 	BeforeCompaction func(context.Context)

@@ -13,8 +13,8 @@ import (
 // A spent sum is dropped only once its origin has ended (R36). So a member that keeps running ends its origin now and
 // then. That costs one more sum in each live counter that it goes on to change, and so is done only when it frees many.
 const (
-	// An origin ends after a month if it has spentMin spent sums, which take about 25 kB at every member.
-	spentMin = 256
+	// An origin ends after rotateEvery if it has spentMin spent sums, which take about 25 kB at every member.
+	spentMin, rotateEvery = 256, 30 * 24 * time.Hour
 	// An origin whose spent sums are 1/earlyShare of the store's entries ends early. It must have lasted
 	// earlyRounds, and twice as long as that for each that has ended before it in this run.
 	earlyShare, earlyRounds = 16, 30
@@ -89,10 +89,10 @@ func (r *Rotator) due() (causal.Origin, bool) {
 	r.follow()
 	origin, began, spent, rotated := r.origin, r.began, r.spent, r.rotated
 	r.mu.Unlock()
-	if began.IsZero() || spent < spentMin && r.eng.Options().MonthRounds == 0 {
+	if spent < spentMin {
 		return origin, false
 	}
 	age := time.Since(began)
 	early := spent >= r.eng.Store().Entries()/earlyShare && age>>rotated >= earlyRounds*r.eng.Options().Round
-	return origin, early || age >= r.eng.Options().Month()
+	return origin, early || age >= rotateEvery
 }

@@ -33,6 +33,10 @@ func (p *play) startWrite(v visit) {
 		p.calls.Go(func() { p.doChore(v) })
 		return
 	}
+	if p.schedule.Config.MonthRounds > 0 && p.rand.IntN(writesPerOrigin) == 0 {
+		p.calls.Go(func() { p.rotate(v) })
+		return
+	}
 	w := p.compose(v.depot)
 	p.noteOldContexts(v, w)
 	p.noteOldBaselines(v.node.Replica(), w)
@@ -44,6 +48,21 @@ func (p *play) startWrite(v visit) {
 	}
 	v.awaited = batch
 	p.calls.Go(func() { p.write(v, w, batch) })
+}
+
+// writesPerOrigin is about how many a member of Purging makes before it ends its origin.
+const writesPerOrigin = 20
+
+// rotate takes the place of a write, since that must know its origin beforehand.
+func (p *play) rotate(v visit) {
+	ctx, cancel := p.patience()
+	defer cancel()
+	if r := v.node.Replica(); v.node.Ready() {
+		_ = r.Rotate(ctx, r.Origin()) // it may be refused as any write is
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v.writing = false
 }
 
 func (p *play) compose(d *depot) *write {
