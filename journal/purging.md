@@ -9,6 +9,7 @@ In a large, quiet store even a deleted record stayed, in the tables and in the l
 **The decision.** `document.Collapse` always drops all that is dead. A pass gives every version to it, one partition at a time, as a compaction in spare time. The log begins new files first, so that it can drop the old ones.
 
 - A pass is due once a document has lost a field, and the store has rested for 2 ms for each of its entries and 2 s for each megabyte. That is 30 rounds at least, and a day at 40 million records. A new member rests before its first.
+  After three passes in a row the rest doubles, up to a day. By arithmetic, a small store with a removal each minute would otherwise have written 3 GB a day.
 - One is also due after 30 days, whatever has happened, and after [a dictionary has been retired](renewing-dictionaries.md).
 - It saves its place after each partition. `Store.Rewrite` takes a key, so an erasure can purge just one range.
 

@@ -102,7 +102,7 @@ func (p *Purger) anotherEnded() bool {
 
 func (p *Purger) due() bool {
 	since := time.Since(p.state.Ended)
-	return since >= p.eng.Options().Month() || p.state.Cut && since >= dictionary.PassRest(p.eng)
+	return since >= p.eng.Options().Month() || p.state.Cut && since >= dictionary.PassRest(p.eng, p.state.Streak)
 }
 
 // A stableWait tells when all the edits that a replica had at some moment have become stable. By then it also has

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -30,7 +31,8 @@ const restPerWork, failureRounds = 100, 10
 // saved is what a restart goes on from.
 type saved struct {
 	// Ended is when the last pass did, or else when this file was first needed.
-	Ended time.Time
+	Ended  time.Time
+	Streak budget.Streak
 	// Cut says that a document may have lost a field, or have a sum that can go, since the last pass began.
 	Cut bool
 	// Unsettled says that there will be more to purge once the edits so far are stable: a field that
@@ -84,7 +86,7 @@ func (p *Purger) Run() {
 	for rest := round; signal.Sleep(ctx, rest); {
 		began := time.Now()
 		if rest = round; p.round(ctx) != nil { // which has changed nothing that a reader sees
-			rest = min(max(restPerWork*time.Since(began), failureRounds*round), dictionary.PassRest(p.eng))
+			rest = min(max(restPerWork*time.Since(began), failureRounds*round), dictionary.PassRest(p.eng, 0))
 		}
 	}
 }
@@ -116,6 +118,7 @@ func (p *Purger) begin(ctx context.Context) error {
 	if err := p.flush(ctx); err != nil {
 		return err
 	}
+	p.state.Streak = p.state.Streak.Next(time.Since(p.state.Ended), dictionary.PassRest(p.eng, p.state.Streak))
 	p.state.Next, p.state.Cut, p.state.Recoded, p.unsaved = []byte{}, false, recoded, true
 	return nil
 }

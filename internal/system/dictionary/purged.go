@@ -4,23 +4,20 @@ import (
 	"bytes"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
-const (
-	// These are some hundreds of times what it takes to purge an entry and a byte. They come to a day for 40 million records.
-	restPerEntry, restPerByte = 2 * time.Millisecond, 2 * time.Microsecond
-	// restRoundsMin keeps a small store from being flushed and rewritten all the time.
-	restRoundsMin = 30
-)
+// restRoundsMin keeps a small store from being flushed and rewritten all the time.
+const restRoundsMin = 30
 
-// PassRest returns how far apart passes over an engine's store must be, to take under 1% of a core.
-func PassRest(eng *engine.Engine) time.Duration {
-	rest := time.Duration(eng.Store().Entries())*restPerEntry + time.Duration(eng.Store().Size())*restPerByte
-	return min(max(rest, restRoundsMin*eng.Options().Round), eng.Options().Month())
+// PassRest returns how far apart passes over an engine's store must be.
+func PassRest(eng *engine.Engine, streak budget.Streak) time.Duration {
+	opts := eng.Options()
+	return min(streak.Rest(eng.Store().Entries(), eng.Store().Size(), restRoundsMin*opts.Round), opts.Month())
 }
 
 // Purged returns a stored version without the bytes that no reader can see. A patch loses its dead fields, and a value

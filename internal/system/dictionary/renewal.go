@@ -47,7 +47,7 @@ func (t *Trainer) beginRenewal() *renewal {
 	if t.sinceLook = 0; len(c.revived) > 0 {
 		return &renewal{replaces: c.revived, declared: true}
 	}
-	mayBeEarly := c.restedFor(PassRest(t.eng), month)
+	mayBeEarly := c.restedFor(PassRest(t.eng, 0), month)
 	due := func(d *envelope.Dictionary) bool {
 		return len(d.Keys) == 0 || t.dictionaries.age(d.ID) >= month || mayBeEarly && t.halfDeleted(d.Keys)
 	}
