@@ -20,6 +20,8 @@ const (
 
 	// The level before the upgrade, and after it.
 	oldLevel, newLevel = 3, 4
+	// slowLineRate, in bytes a second, makes such a state delta last some seconds.
+	slowLineRate = 2 << 20
 	// stepLimit is how long any step may take before the run fails.
 	stepLimit = 30 * time.Second
 )
@@ -59,6 +61,7 @@ func (u *Upgrade) firstMember() {
 }
 
 // goBack returns that member to the earlier release, with all that the later one has written, and then upgrades it again.
+// It changes its release three times during one state delta.
 func (u *Upgrade) goBack() {
 	m := u.c.Members()[0]
 	heal := u.isolate(m) // so that the earlier release must send the later one's edits from its log
@@ -68,8 +71,23 @@ func (u *Upgrade) goBack() {
 	u.await(m, "answers after going back", isReady)
 	u.scrub(m)
 	u.await(m, "finds its folder sound", func(s *rig.Status) bool { return s.Damage.Found == 0 && !s.Says("log_damaged") })
-	u.sleep(1000, 1000)
-	u.install(m, u.later)
+
+	mend := u.beginLongStateDelta(m)
+	defer mend()
+	for _, program := range []string{u.later, u.earlier, u.later} { // each finds what the other has staged
+		u.await(m, "is in a state delta", inStateDelta)
+		u.sleep(300, 300)
+		u.install(m, program)
+	}
+}
+
+// beginLongStateDelta makes a member need a state delta, and slows its line until mend is called.
+func (u *Upgrade) beginLongStateDelta(m *rig.Member) (mend func()) {
+	defer u.isolate(m)()
+	u.install(m, m.Program) // or a silent cut would only hold the bytes of its links
+	u.overflowLog(u.c.Members()[2])
+	noted, fast := u.note("slowline", m, "for a long state delta"), u.c.Net.Slow(m.Name, slowLineRate)
+	return func() { fast(); noted() }
 }
 
 // allButOne leaves one member on the earlier release, and has it catch up in every way from the later one.
@@ -93,17 +111,13 @@ func (u *Upgrade) raise() {
 
 	defer u.note("cut", straggler, "as a straggler")()
 	healStraggler := u.isolate(straggler)
-	heal := u.isolate(receiver)
-	u.overflowLog(at)
-	slowed, mend := u.note("slowline", receiver, "for a long state delta"), u.c.Net.Slow(receiver.Name, 4<<20)
-	heal()
+	mend := u.beginLongStateDelta(receiver)
 	u.await(receiver, "begins a state delta", inStateDelta)
 	u.c.Say("raise the level at %s", at.Name)
 	said, err = u.c.CLI(at.Process.Load(), "cluster", "upgrade", "--without", straggler.Name)
 	u.expect(at, err == nil, "the raise was refused: "+said)
 	u.await(receiver, "adopts the level", atNewLevel)
 	mend()
-	slowed()
 	for _, m := range members[:len(members)-1] {
 		u.await(m, "adopts the level", atNewLevel)
 	}
