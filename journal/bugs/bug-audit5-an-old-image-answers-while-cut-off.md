@@ -27,4 +27,6 @@ Any cure must therefore deny one of its premises. These are all that we know of.
 So the answer stays wrong for a client that has never seen the later value, at a site that is cut off. That client could as well have read a stale value at a sound site across the same cut (W21).
 A member's answer has `Depot-Behind` (D16), and it stops answering at its first link.
 
+**A second reader,** a model that did not write this, found the argument sound, and no other premise to deny.
+
 **Test.** This bug's scene in `TestEachOpenBugStillShows`.

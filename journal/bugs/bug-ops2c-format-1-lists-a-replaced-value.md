@@ -19,6 +19,8 @@ Release 1.0 stored no hash, so both leave the same bytes on every disk. Only a l
 
 **What still holds a batch back.** By the code, an unsent increment does, if the cluster has an earlier sum of the same start and nothing confirms that sum. A folder's log confirms it, but a backup has only the later sum. Whether to add the difference or the whole depends on the same two histories. An import does not make that batch's removals and increments (D25, D26).
 
+**Level 4 changes nothing.** Both arguments rest on what release 1.x did not write, in a folder that no later release has served. No format can add that afterwards. In each case the value is listed, so none is lost unless the list is ignored.
+
 **To avoid it.** Let all edits leave before the upgrade, and check the list.
 
 **Test.** `TestASalvageOfFormat1ListsNoReplacedValue` is expected to fail.

@@ -17,4 +17,8 @@ Only a lasting trace of each delete in the range tells them apart, which is a to
 
 **What is left to try.** Holding the log after a give-up, for the retention and within its limit, would make the second attempt serve most salvages.
 
+**Level 4 was weighed, 2027-01-10.** A new format can only add such a trace, as a ban that no version meets. That stays for good, against B15, and after the give-up of a whole table it would follow every delete in the table's range. To end it needs a fact that closes the range, after which a folder is listed as today.
+It would also serve only a folder that has every edit which may have changed the range, and only the keys that nobody has written since. At full load a document is patched about twice an hour. So nearly all would still be listed, and it was not built.
+One exact case needs no trace. An absent member holds the watermark back, so nothing since the give-up is trimmed until it refills. A salvage of its folder before that refill could enter every key whose record is empty.
+
 **Test.** `TestAFolderThatHasAGivenUpRangeWholeBringsItBack` is expected to fail.

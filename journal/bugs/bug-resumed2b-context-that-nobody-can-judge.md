@@ -31,3 +31,5 @@ The last candidate was read against the code once more, and again not built. Yor
 **Why the write is listed, and not shown.** The argument above still holds for York itself: it cannot tell whether its write at 40 came before the snapshot or after. To show it would bring back a deleted record in one history. So the old test, which wanted it shown unasked, now imports the list first.
 
 **Tests.** `TestAContextOfALostLifeLosesNothingThatArrivesLater` and the rest of its file, and the fourth scene of `depot-lab resume`. The schedules no longer excuse this.
+
+**Still open.** [Resumed2c](bug-resumed2c-edge-over-a-lost-life.md).

@@ -49,33 +49,47 @@ func (g *Guard) poll(ctx context.Context, gaps []replica.HeadGap) []Poll {
 }
 
 // gaps pairs each head that the other end has passed, and could not judge, with that end's head.
-// The gaps whose hashes the end that is ahead should have had come first, since a small cluster has only those.
-func (m *meeting) gaps() (gaps []replica.HeadGap) {
-	var unkept []replica.HeadGap
+func (m *meeting) gaps() []replica.HeadGap {
+	return slices.Concat(m.gapsOf(m.self, unjudgedAmong(m.own.heads, m.gotten), m.peer.heads),
+		m.gapsOf(m.conn.Peer, unjudgedAmong(m.peer.heads, m.given), m.own.heads))
+}
+
+// gapsOf returns those in which one end is behind, given its unjudged heads and all the other end's.
+func (m *meeting) gapsOf(behind causal.MemberID, unjudged, ahead []causal.Head) (gaps []replica.HeadGap) {
 	watermark := m.Replica.Watermark()
-	add := func(unjudged []causal.Head, ahead causal.MemberID, heads []causal.Head) {
-		for _, earlier := range unjudged {
-			gap, author := replica.HeadGap{Earlier: earlier, Behind: ahead != m.self}, earlier.Origin.Member()
-			if i := slices.IndexFunc(heads, func(h causal.Head) bool { return h.Origin == earlier.Origin }); i >= 0 {
-				if gap.Later = heads[i]; gap.Later.Counter <= earlier.Counter {
-					continue
-				}
-			}
-			if stable := watermark[earlier.Origin]; stable < earlier.Counter {
-				gap.Common = stable
-			}
-			if m.isLink() && author != ahead && (author == m.self || author == m.conn.Peer) {
-				continue // a member that is behind on its own origin links only once that is explained: see weighOwn
-			} else if author == ahead || slices.Contains(m.Keepers(author), ahead) {
-				gaps = append(gaps, gap)
-			} else {
-				unkept = append(unkept, gap)
-			}
+	for _, earlier := range unjudged {
+		if m.isLink() && earlier.Origin.Member() == behind {
+			continue // a member that is behind on its own origin links only once that is explained: see weighOwn
+		}
+		gap := replica.HeadGap{Earlier: earlier, Behind: behind == m.self}
+		if i := slices.IndexFunc(ahead, func(h causal.Head) bool { return h.Origin == earlier.Origin }); i >= 0 {
+			gap.Later = ahead[i]
+		}
+		if stable := watermark[earlier.Origin]; stable < earlier.Counter {
+			gap.Common = stable
+		}
+		if gap.Later.Counter == 0 || gap.Later.Counter > earlier.Counter {
+			gaps = append(gaps, gap)
 		}
 	}
-	add(unjudgedAmong(m.own.heads, m.gotten), m.conn.Peer, m.peer.heads)
-	add(unjudgedAmong(m.peer.heads, m.given), m.self, m.own.heads)
-	return append(gaps, unkept...)
+	return gaps
+}
+
+// keptFirst puts first the gaps whose hashes the end that is ahead should have had, which are all of a small cluster's.
+func (m *meeting) keptFirst(gaps []replica.HeadGap) (kept []replica.HeadGap) {
+	var unkept []replica.HeadGap
+	for _, gap := range gaps {
+		author, ahead := gap.Earlier.Origin.Member(), m.self
+		if gap.Behind {
+			ahead = m.conn.Peer
+		}
+		if author == ahead || slices.Contains(m.Keepers(author), ahead) {
+			kept = append(kept, gap)
+		} else {
+			unkept = append(unkept, gap)
+		}
+	}
+	return append(kept, unkept...)
 }
 
 // consultKeepers gives the keepers a few rounds to show a fork in the first gaps, and returns the gaps that are

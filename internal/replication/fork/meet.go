@@ -207,7 +207,7 @@ func (m *meeting) allowDelta() error {
 		_ = m.keepInEscrow(m.gaps()) // a full or failed disk must still send
 		return nil
 	}
-	gaps, err := m.consultKeepers(m.gaps())
+	gaps, err := m.consultKeepers(m.keptFirst(m.gaps()))
 	if err != nil {
 		return err
 	}

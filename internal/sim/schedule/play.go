@@ -214,6 +214,9 @@ func (p *play) settle() {
 	p.audit(members)
 	for _, m := range members {
 		p.checkTrimmed(m)
+		if p.reverts == nil && p.depots[m.ID-1].disks == 0 && says(m, "writes_in_escrow") { // W24 allows it a disk that went back
+			p.fail("%s says writes_in_escrow, and no machine has been reverted", m)
+		}
 		p.checkConflicts(m)
 		if p.schedule.Load.Queries {
 			p.checkIndexes(m)

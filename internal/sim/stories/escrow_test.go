@@ -150,3 +150,46 @@ func deleteEscrows(c *sim.Cluster, m *sim.Member) {
 		c.Must(disk.RemoveAll(m.Disk.FS(), path.Dir(f.Path)))
 	}
 }
+
+// Among so many members, few neighbours of the one that returns keep any one author's hashes.
+func TestAReturnToALargeClusterLeavesNoEscrowBehind(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 20, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		away, rest := c.Members[0], c.Members[1:]
+		for _, m := range c.Members {
+			m.Put(m.Name, "before", causal.Context{})
+		}
+		c.Converge()
+		isolate(c, away)
+		for i, m := range rest {
+			m.Put(m.Name, "meanwhile", m.Get(m.Name).Context)
+			fill(m, 100*i, 30)
+		}
+		c.Converge(rest...)
+		c.Heal()
+		c.Await("an escrow", sim.ConvergeRounds, func() bool { return inEscrow(away) })
+		c.Converge()
+		c.Await("the escrows to go", sim.ConvergeRounds, func() bool { return !slices.ContainsFunc(c.Members, inEscrow) })
+	})
+}
+
+// The escrow that it cannot keep must not hold its edits back.
+func TestAFullDiskSendsItsEditsAcrossAGap(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 9, LogLimit: tinyLog}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		_, others := keepersOf(c, a)
+		full, peer := others[0], others[1]
+		a.Put("first", "x", causal.Context{})
+		c.Converge()
+		isolate(c, full)
+		full.Put("unsent", "x", causal.Context{})
+		fill(a, 0, 600)
+		c.Converge(a, peer)
+		leaveFree(c, full, 0)
+		c.Net.Mend(full, peer)
+		c.Await("its edit", sim.ConvergeRounds, func() bool { return len(peer.Values("unsent")) > 0 })
+		full.Disk.Mend()
+		mend(c)
+	})
+}
