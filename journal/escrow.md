@@ -79,6 +79,8 @@ The first version kept the log only while the fork showed. The refill of one sid
 
 Nothing for an edit whose context came from the same member. One that was carried from another, and had seen an unstable edit whose hash this member lacks, grows by its author's name and about 20 bytes.
 
+Measured before and after, in three alternating runs on one core of a busy machine, with the disk in memory: a read and a patch took 33 to 40 µs before and 31 to 34 after, delivering an edit 1.5 to 1.8 µs and 1.1 to 1.8, and a batch 63.15 bytes in both. The differences are noise.
+
 A member that returns after its peers' logs have turned over costs each of its neighbours a flush, and a question to each origin's author, one at a time. That has not been measured among 600 members.
 A link takes no escrow until the cluster is at level 4, since release 3.0 cannot judge the heads of any member that has been away for a few seconds. A state delta always does.
 A full or damaged disk may be unable to keep one, and its edits must leave all the same. Only the asker of a state delta stops for want of room.
