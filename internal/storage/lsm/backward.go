@@ -74,7 +74,7 @@ func (w *Walk) windowStart() []byte {
 	for _, view := range w.memtables {
 		for _, run := range view.sortedRuns {
 			if first := view.keys.below(run, unread.to) - windowKeys*w.window.width; first >= 0 {
-				starts = append(starts, view.keys.at(run[first]))
+				starts = append(starts, view.keys.key(run[first]))
 			}
 		}
 	}

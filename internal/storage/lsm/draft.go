@@ -18,7 +18,7 @@ func newView(like Options, dir string) *Tree {
 		opts:  Options{FS: like.FS, Dir: dir, MergeOperator: like.MergeOperator, Long: like.Long},
 		epoch: 1, damage: new(damage), ctx: context.Background(), toCompact: signal.NewNudge(),
 	}
-	t.active = newMemtable(&t.opts, 0)
+	t.active = newMemtable(&t.opts, nil)
 	return t
 }
 
@@ -72,7 +72,7 @@ func (d *Draft) Apply(entries []sstable.Entry) error {
 // Spill writes out the entries that are only in memory.
 func (d *Draft) Spill() error {
 	t := d.view
-	if t.active.keys.count == 0 {
+	if t.active.keys == 0 {
 		return nil
 	}
 	out := &output{tree: t, ctx: t.ctx, style: l0Style, rest: func(int) time.Duration { return 0 }}
@@ -92,7 +92,7 @@ func (d *Draft) Spill() error {
 	for _, table := range out.tables {
 		d.add(t.opts.path(tableName(table.file.id)), table)
 	}
-	t.active = newMemtable(&t.opts, 0)
+	t.active = newMemtable(&t.opts, nil)
 	return nil
 }
 

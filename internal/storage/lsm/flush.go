@@ -3,7 +3,6 @@ package lsm
 import (
 	"context"
 	"errors"
-	"time"
 
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
@@ -17,6 +16,10 @@ const hotEntries = 8
 // a memtable are synced beside the manifest, although other installs wait for that.
 const smallFlushBytes = 1 << 20
 
+// A flush's tables each list all of its memtable's words, if that adds no more than one part in wordsShare to them.
+// Smaller tables would not use them all, so their values are coded again.
+const wordsShare = 12
+
 // A Flush is a memtable on its way to the disk. The zero Flush is long done.
 type Flush uint64
 
@@ -25,10 +28,8 @@ type Flush uint64
 func (t *Tree) Freeze(metadata []byte) Flush {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	keys := t.active.keys.count // the next will probably take as many
-	t.active.filledIn = time.Since(t.active.began)
-	t.active.metadata, t.frozen = metadata, append(t.frozen, t.active)
-	t.active = newMemtable(&t.opts, keys+keys/16)
+	t.active.freeze(metadata)
+	t.frozen, t.active = append(t.frozen, t.active), newMemtable(&t.opts, t.active)
 	t.epoch++
 	t.toFlush.Send()
 	return t.flushed + Flush(len(t.frozen))
@@ -55,17 +56,20 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		t.mu.Unlock()
 		return false, nil
 	}
-	view, v, known := t.frozen[0].view(&t.mu), t.use(), t.damage
+	oldest, v, known := t.frozen[0], t.use(), t.damage
 	t.mu.Unlock()
-	out := &output{tree: t, ctx: t.ctx, style: l0Style, words: &t.flushWords, rest: t.flushRest(view.memtable), ifRoom: true}
-	if view.memtable.contentBytes() <= smallFlushBytes {
+	out := &output{tree: t, ctx: t.ctx, style: l0Style, words: &t.flushWords, rest: t.flushRest(oldest), ifRoom: true}
+	if words := oldest.words; words != nil && oldest.bytes >= int64(words.Size()*len(v.partitions)*wordsShare) {
+		out.words = words
+	}
+	if oldest.plainBytes <= smallFlushBytes {
 		out.group = disk.NewGroup(t.opts.FS)
 		defer out.group.Abandon()
 	}
 	out.task.Budget, out.bytesMax = t.opts.Budget, t.opts.diskShare() // so that a partition has places to be split
-	out.foldUnder(view.memtable.metadata)
-	out.seqNum = t.opts.seqNum(view.memtable.metadata)
-	err = t.writeMemtable(view, v, known, out)
+	out.foldUnder(oldest.metadata)
+	out.seqNum = t.opts.seqNum(oldest.metadata)
+	err = t.writeMemtable(oldest, v, known, out)
 	if v.release(); err != nil {
 		if out.discard(); disk.NoSpace(err) {
 			return false, disk.ErrNoRoom
@@ -78,32 +82,41 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 			return false, err
 		}
 	}
-	t.compactor.tookIn(out.tables, view.memtable.filledIn)
+	t.compactor.tookIn(out.tables, oldest.filledIn)
 	return true, t.install(change{
-		partitions: over(out.tables), metadata: view.memtable.metadata, flushed: true,
+		partitions: over(out.tables), metadata: oldest.metadata, flushed: true,
 		unsynced: out.group, added: out.tables, missed: holeList(t.Holes()).missedBy(out.tables),
 	})
 }
 
-func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *output) error {
+func (t *Tree) writeMemtable(frozen *memtable, older *version, known *damage, out *output) error {
 	var m merge
-	var cursor sstable.Cursor
-	holes := known.asOf(0) // one that has been mended is still in the older tables, and a crash may leave it so
-	m.start(nil, []*memView{view}, nil)
+	for frozen.sortRun(&t.mu) { // the runs for which there has been no spare time
+		if err := out.charge(&m, lookBytes); err != nil {
+			return err
+		}
+	}
+	source := newMemSource(frozen.view(&t.mu), nil)
+	if source == nil {
+		return nil
+	}
+	w := flushWriter{tree: t, older: older, known: known, out: out}
+	w.holes = known.asOf(0) // one that has been mended is still in the older tables, and a crash may leave it so
+	key, _ := source.seek(nil)
 	for _, p := range older.partitions {
-		for m.next(p.to) {
-			own := len(m.stack.values)
-			sound := holes.holding(m.key) == nil // or it must stay a change
-			hot := sound && (own >= hotEntries || m.stack.summarized) && !t.opts.Long.tooLong(&m.stack)
-			if whole := m.stack.whole; hot {
-				// A long value is not worth rewriting at every flush.
-				if err := older.find(m.key, &m.stack, &cursor, known); errors.As(err, new(*HoleError)) || err == nil && t.opts.Long.tooLong(&m.stack) {
-					hot, m.stack.values, m.stack.longs, m.stack.whole = false, m.stack.values[:own], nil, whole
-				} else if err != nil {
-					return err
+		for ; key != nil && isBelow(key, p.to); m.taken++ {
+			var err error
+			if l := source.newest(); l.needsNoFold(len(p.tables) == 0) {
+				if err = w.copy(key, l, frozen); err == nil {
+					key, err = source.next(), out.pace(&m, l.value)
 				}
+			} else {
+				m.key = append(m.key[:0], key...)
+				m.stack.reset()
+				key, _ = source.take(&m.stack)
+				err = w.fold(&m, len(p.tables) == 0)
 			}
-			if err := t.writeFolded(&m, hot, sound && len(p.tables) == 0, out); err != nil {
+			if err != nil {
 				return err
 			}
 		}
@@ -112,6 +125,49 @@ func (t *Tree) writeMemtable(view *memView, older *version, known *damage, out *
 		}
 	}
 	return nil
+}
+
+// needsNoFold reports whether a key's newest link is all that a flush must write of it, as it is for most keys.
+// alone says that no older table will be left under it.
+func (l link) needsNoFold(alone bool) bool {
+	whole := l.kind&kindWhole != 0
+	return l.kind&(kindLong|kindSummary) == 0 && len(l.value) > 0 && (whole || l.kind&kindLater == 0 && !alone)
+}
+
+// A flushWriter writes the keys of a memtable over the tables of an older version.
+type flushWriter struct {
+	tree   *Tree
+	older  *version
+	known  *damage
+	holes  holeList
+	out    *output
+	cursor sstable.Cursor
+}
+
+func (w *flushWriter) copy(key []byte, l link, from *memtable) error {
+	e := sstable.Entry{Key: key, Value: l.value, Whole: l.kind&kindWhole != 0}
+	if l.kind&kindCoded != 0 {
+		return w.out.addCoded(e, from.words)
+	}
+	return w.out.add(e)
+}
+
+// fold writes the merge's current key, and writes it whole if it is hot.
+func (w *flushWriter) fold(m *merge, alone bool) error {
+	t, s := w.tree, &m.stack
+	own, whole := len(s.values), s.whole
+	sound := w.holes.holding(m.key) == nil // or it must stay a change
+	hot := sound && (own >= hotEntries || s.summarized) && !t.opts.Long.tooLong(s)
+	if hot {
+		// A long value is not worth rewriting at every flush.
+		err := w.older.find(m.key, s, &w.cursor, w.known)
+		if errors.As(err, new(*HoleError)) || err == nil && t.opts.Long.tooLong(s) {
+			hot, s.values, s.longs, s.whole = false, s.values[:own], nil, whole
+		} else if err != nil {
+			return err
+		}
+	}
+	return t.writeFolded(m, hot, sound && alone, w.out)
 }
 
 // writeFolded writes the merge's current key. It is complete if the stack has

@@ -92,6 +92,9 @@ func (t *loserTree) top() *head {
 	return &t.heads[t.losers[0]]
 }
 
+// winner returns the number of the top's source, in the order of adding.
+func (t *loserTree) winner() int { return t.losers[0] }
+
 // advance is told that the winner now stands at a key, or at its end if that is nil.
 func (t *loserTree) advance(key []byte) {
 	heads, losers, winner := t.heads, t.losers, t.losers[0]

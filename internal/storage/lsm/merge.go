@@ -3,7 +3,6 @@ package lsm
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 
@@ -133,113 +132,6 @@ func (p *tableSource) take(s *stack) ([]byte, error) {
 		s.seqNum = max(s.seqNum, less(p.table.file.seqNum, e.Age))
 	}
 	return p.key(p.cursor.Next())
-}
-
-// A memView is a memtable as it was at one moment.
-type memView struct {
-	memtable   *memtable
-	mu         *sync.RWMutex // guards memtable
-	keys       keyList
-	upTo       place
-	sortedRuns [][]keyID
-}
-
-// view needs mu to be held for writing.
-func (m *memtable) view(mu *sync.RWMutex) *memView {
-	v := &memView{memtable: m, mu: mu, keys: m.keys, upTo: m.values.last}
-	for i := range m.orders {
-		o := &m.orders[i]
-		o.sort(&m.keys)
-		v.sortedRuns = append(append(v.sortedRuns, o.short...), o.full...)
-	}
-	return v
-}
-
-// A memSource reads a memtable. A flush rests often, and then finds a hundred sorted runs gone from the processor's cache.
-// So it puts many keys in order at once, and fetches their entries a few at a time, just before they are used.
-type memSource struct {
-	*memView
-	runs  merge   // gives its keys to ready
-	ready []keyID // the next keys, from at on
-	at    int
-}
-
-// readyKeysMax takes a quarter of a millisecond to put in order.
-const readyKeysMax = 4096
-
-// newMemSource returns nil if there is no key at or above from.
-func newMemSource(v *memView, from []byte) *memSource {
-	s, runs := &memSource{memView: v}, make([]sortedRunSource, len(v.sortedRuns))
-	s.runs.heads = make([]head, 0, len(runs))
-	for i, run := range v.sortedRuns {
-		if bytes.Compare(v.keys.at(run[len(run)-1]), from) >= 0 {
-			runs[i] = sortedRunSource{of: s, rest: run}
-			s.runs.add(&runs[i], v.keys.at(run[0]))
-		}
-	}
-	if s.runs.build(); s.runs.top() == nil {
-		return nil
-	}
-	return s
-}
-
-// key returns the current key, after making that many ready if none is.
-func (s *memSource) key(ahead int) ([]byte, error) {
-	if s.at == len(s.ready) {
-		s.ready, s.at = s.ready[:0], 0
-		for h := s.runs.placedTop(); len(s.ready) < ahead && h != nil; h = s.runs.placedTop() {
-			s.runs.moved(h.source.take(nil))
-		}
-		if len(s.ready) == 0 {
-			return nil, nil
-		}
-	}
-	if s.at%warmAhead == 0 {
-		s.mu.RLock()
-		s.memtable.prefetch(s.ready[s.at:min(s.at+warmAhead, len(s.ready))])
-		s.mu.RUnlock()
-	}
-	return s.keys.at(s.ready[s.at]), nil
-}
-
-func (s *memSource) seek(key []byte) ([]byte, error) {
-	s.at += s.keys.below(s.ready[s.at:], key)
-	s.runs.seek(key)
-	return s.key(1)
-}
-
-func (s *memSource) take(into *stack) ([]byte, error) {
-	s.mu.RLock()
-	s.memtable.gather(s.ready[s.at], nowhere, s.upTo, into)
-	s.mu.RUnlock()
-	into.seqNum = math.MaxUint64
-	s.at++
-	return s.key(min(2*len(s.ready), readyKeysMax))
-}
-
-// A sortedRunSource reads the keys of one sorted run, for a memSource.
-type sortedRunSource struct {
-	of   *memSource
-	rest []keyID
-}
-
-func (s *sortedRunSource) skip(n int) ([]byte, error) {
-	if s.rest = s.rest[n:]; len(s.rest) == 0 {
-		return nil, nil
-	}
-	return s.of.keys.at(s.rest[0]), nil
-}
-
-func (s *sortedRunSource) seek(key []byte) ([]byte, error) {
-	return s.skip(s.of.keys.below(s.rest, key))
-}
-
-func (s *sortedRunSource) take(*stack) ([]byte, error) {
-	s.of.ready = append(s.of.ready, s.rest[0])
-	if len(s.rest) > 2 { // a key is fetched a turn before it is compared
-		s.of.keys.prefetch(s.rest[2])
-	}
-	return s.skip(1)
 }
 
 // A merge reads several sources as one. It passes over damaged blocks, and

@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"depotledger.example/depot/internal/budget"
 )
 
 const (
-	// sortedRunKeys is the most keys that are sorted at once, while they are still in
-	// the processor's cache. It takes under a millisecond. A walk must search every sorted run.
+	// sortedRunKeys is the most keys that are sorted at once. They fit in
+	// the processor's cache, and take under a millisecond. A walk must search every sorted run.
 	sortedRunKeys = 16384
 	// A short sorted run is over runGrowth times as long as the next, so there are few however often walks ask for them.
 	runGrowth = 4
@@ -18,41 +20,87 @@ const (
 	radixKeysMin = 128
 )
 
-// An order is a memtable's keys, in sorted runs. A run is replaced, and never changed.
+// An order is a memtable's keys between two fences, in sorted runs. A run is replaced, and never changed.
 type order struct {
-	full, short [][]keyID
-	unsorted    []keyID
-	loose       int // keys in no full run
+	full, short [][]place
+	loose       int // keys in the short runs
 }
 
-func (o *order) add(id keyID, keys *keyList) {
-	if o.unsorted, o.loose = append(o.unsorted, id), o.loose+1; o.loose == sortedRunKeys {
-		o.sort(keys)
-		o.full, o.short, o.loose = append(o.full, o.short...), nil, 0
-	}
-}
-
-// sort moves the unsorted keys into a short run. Once there are enough loose keys for a full run, that has them all.
-func (o *order) sort(keys *keyList) {
-	if len(o.unsorted) == 0 {
-		return
-	}
-	kept, run := len(o.short), slices.Clone(o.unsorted)
+// add makes a run of some keys. Once the short runs have enough keys for a full one, that has them all.
+func (o *order) add(run []place, keys *arena) {
 	keys.sort(run)
-	for ; kept > 0 && (len(o.short[kept-1]) <= runGrowth*len(run) || o.loose == sortedRunKeys); kept-- {
+	kept, fills := len(o.short), o.loose+len(run) >= sortedRunKeys*3/4
+	o.loose += len(run)
+	for ; kept > 0 && (len(o.short[kept-1]) <= runGrowth*len(run) || fills); kept-- {
 		run = keys.merge(o.short[kept-1], run)
 	}
-	o.short, o.unsorted = append(o.short[:kept], run), o.unsorted[:0]
+	if o.short = append(o.short[:kept], run); fills {
+		o.full, o.short, o.loose = append(o.full, run), nil, 0
+	}
+}
+
+// sortIn adds some keys to the runs. It needs m.sorting.
+func (m *memtable) sortIn(unsorted []place, keys *arena) {
+	for some := range slices.Chunk(unsorted, sortedRunKeys) {
+		regions := make([][]place, len(m.orders))
+		for _, id := range some {
+			region := 0
+			for key := keys.key(id); region < len(m.opts.Fences) && bytes.Compare(key, m.opts.Fences[region]) >= 0; {
+				region++
+			}
+			regions[region] = append(regions[region], id)
+		}
+		for region, ids := range regions {
+			if len(ids) > 0 {
+				m.orders[region].add(slices.Clone(ids), keys) // with no spare room, since the run is kept
+			}
+		}
+	}
+}
+
+// sortRun sorts a run's worth of keys, and reports whether there were so many. mu is as for view.
+func (m *memtable) sortRun(mu *sync.RWMutex) bool {
+	m.sorting.Lock()
+	defer m.sorting.Unlock()
+	mu.Lock()
+	keys, unsorted := m.arena, m.unsorted
+	if len(unsorted) < sortedRunKeys {
+		mu.Unlock()
+		return false
+	}
+	m.unsorted = unsorted[sortedRunKeys:]
+	mu.Unlock()
+	m.sortIn(unsorted[:sortedRunKeys], &keys)
+	return true
+}
+
+// sortInSpareTime sorts the active memtable's keys while they are still in the processor's cache, if there is time.
+// What it has not come to, a walk or the flush sorts.
+func (t *Tree) sortInSpareTime() {
+	task := budget.Task{Budget: t.opts.Budget}
+	for t.ctx.Err() == nil {
+		t.mu.RLock()
+		active := t.active
+		t.mu.RUnlock()
+		if active.sortRun(&t.mu) {
+			task.Rest(t.ctx, t.opts.Budget.Deference(budget.Compaction))
+			continue
+		}
+		select {
+		case <-t.toSort:
+		case <-t.ctx.Done():
+		}
+	}
 }
 
 // merge returns a new sorted run with the keys of two others.
-func (k *keyList) merge(a, b []keyID) []keyID {
-	const ahead = 8 // keys, which are fetched before they are compared
-	merged := make([]keyID, 0, len(a)+len(b))
+func (k *arena) merge(a, b []place) []place {
+	const ahead, keyBytes = 8, 40 // keys, which are fetched before they are compared
+	merged := make([]place, 0, len(a)+len(b))
 	for ; len(b) > 0; a, b = b, a {
-		for bound := k.at(b[0]); len(a) > 0 && bytes.Compare(k.at(a[0]), bound) <= 0; a = a[1:] {
+		for bound := k.key(b[0]); len(a) > 0 && bytes.Compare(k.key(a[0]), bound) <= 0; a = a[1:] {
 			if len(a) > ahead {
-				k.prefetch(a[ahead])
+				k.prefetch(a[ahead], keyBytes)
 			}
 			merged = append(merged, a[0])
 		}
@@ -63,13 +111,13 @@ func (k *keyList) merge(a, b []keyID) []keyID {
 // A rankedKey has eight bytes of its key as a number.
 type rankedKey struct {
 	rank uint64
-	id   keyID
+	id   place
 }
 
 var rankedKeys = sync.Pool{New: func() any { return new([]rankedKey) }}
 
 // sort puts some keys in order.
-func (k *keyList) sort(ids []keyID) {
+func (k *arena) sort(ids []place) {
 	room := rankedKeys.Get().(*[]rankedKey)
 	defer rankedKeys.Put(room)
 	*room = slices.Grow((*room)[:0], 2*len(ids))[:2*len(ids)]
@@ -85,16 +133,16 @@ func (k *keyList) sort(ids []keyID) {
 
 // sortRanked sorts by the eight bytes that follow what all the keys share, and then
 // does the same for each group in which those are equal. spare is as long as list.
-func (k *keyList) sortRanked(list, spare []rankedKey) {
-	shared := k.at(list[0].id)
+func (k *arena) sortRanked(list, spare []rankedKey) {
+	shared := k.key(list[0].id)
 	for _, r := range list {
-		for key := k.at(r.id); !bytes.HasPrefix(key, shared); {
+		for key := k.key(r.id); !bytes.HasPrefix(key, shared); {
 			shared = shared[:len(shared)-1]
 		}
 	}
 	var differ uint64
 	for i := range list {
-		list[i].rank = rankOf(k.at(list[i].id)[len(shared):])
+		list[i].rank = rankOf(k.key(list[i].id)[len(shared):])
 		differ |= list[i].rank ^ list[0].rank
 	}
 	if len(list) < radixKeysMin || differ == 0 { // zeros in a key look like a shorter one's padding
@@ -102,7 +150,7 @@ func (k *keyList) sortRanked(list, spare []rankedKey) {
 			if a.rank != b.rank {
 				return cmp.Compare(a.rank, b.rank)
 			}
-			return bytes.Compare(k.at(a.id), k.at(b.id))
+			return bytes.Compare(k.key(a.id), k.key(b.id))
 		})
 		return
 	}

@@ -82,18 +82,31 @@ func (o *output) add(e sstable.Entry) error {
 	if err := o.create(e.Key); err != nil {
 		return err
 	}
-	if err := o.writer.Add(e); err != nil {
+	return o.added(o.writer.Add(e))
+}
+
+// addCoded is add for an entry whose value has been coded.
+func (o *output) addCoded(e sstable.Entry, by *sstable.Vocabulary) error {
+	if err := o.create(e.Key); err != nil {
 		return err
 	}
-	if o.bytesMax > 0 && o.writer.Size() >= o.bytesMax {
+	return o.added(o.writer.AddCoded(e, by))
+}
+
+// added follows an entry, and cuts a table that is full.
+func (o *output) added(err error) error {
+	if err == nil && o.bytesMax > 0 && o.writer.Size() >= o.bytesMax {
 		return o.cut()
 	}
-	return nil
+	return err
 }
 
 // pace is told of each value that has been handled, whether or not it was added.
-func (o *output) pace(m *merge, value []byte) error {
-	if o.work += entryWork + len(value); o.work < lookBytes {
+func (o *output) pace(m *merge, value []byte) error { return o.charge(m, entryWork+len(value)) }
+
+// charge counts some work, in bytes, and rests if it is time to.
+func (o *output) charge(m *merge, work int) error {
+	if o.work += work; o.work < lookBytes {
 		return nil
 	}
 	if o.work = 0; o.task.Due() {

@@ -69,7 +69,7 @@ func (o *Options) ifShared(rest time.Duration) time.Duration {
 // and hurries it if that fills sooner. One that is awaited, as for a snapshot, still leaves half
 // of a shared core to the edits that come meanwhile.
 func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
-	tt := timetable{time.Now(), min(m.filledIn*4/5, flushTimeMax), float64(m.keys.count), t.opts.ifShared(restMin)}
+	tt := timetable{time.Now(), min(m.filledIn*4/5, flushTimeMax), float64(m.keys), t.opts.ifShared(restMin)}
 	latest := timetable{tt.began.Add(m.filledIn / 5), m.filledIn * 3 / 5, tt.entries, tt.restMin} // for a core with no time to spare
 	return func(taken int) time.Duration {
 		t.mu.RLock()
@@ -79,7 +79,7 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 			return 0
 		case hurried:
 			return t.opts.ifShared(budget.Slice)
-		case t.active.bytes > t.opts.MemtableBytes*7/8:
+		case t.active.size() > t.opts.MemtableBytes*7/8:
 			return t.opts.ifShared(restMin)
 		}
 		return max(tt.rest(taken), min(latest.rest(taken), t.opts.Budget.Deference(budget.Compaction)))

@@ -138,7 +138,7 @@ func TestAnAwaitedFlushSharesItsCoreWithEditsThatCome(t *testing.T) {
 	opts.MemtableBytes, opts.Budget = 64<<20, &budget.Budget{Cores: 1}
 	s := newSubject(t, opts, 1)
 	s.awaited.Add(1)
-	rest := s.flushRest(newMemtable(&opts, 0))
+	rest := s.flushRest(newMemtable(&opts, nil))
 	if d := rest(0); d != 0 {
 		t.Errorf("with nothing else to do it rests for %s", d)
 	}
@@ -155,8 +155,8 @@ func TestAFlushTakesLongerOnAFullCoreButEndsBeforeTheNext(t *testing.T) {
 			opts := options(vfstest.NewMem())
 			opts.Budget = &budget.Budget{Cores: 1}
 			opts.Budget.Review(idle, time.Second)
-			m := newMemtable(&opts, 0)
-			m.filledIn, m.keys.count = filledIn, slices
+			m := newMemtable(&opts, nil)
+			m.filledIn, m.keys = filledIn, slices
 			rest, began := newSubject(t, opts, 1).flushRest(m), time.Now()
 			for taken := range slices {
 				time.Sleep(budget.Slice)

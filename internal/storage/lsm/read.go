@@ -59,18 +59,18 @@ func (t *Tree) GetSince(key []byte, since Mark) (r Reading, err error) {
 		t.mu.RUnlock()
 		return Reading{}, &HoleError{*h}
 	}
-	r.At = Mark{t.epoch, t.active.values.last}
+	r.At = Mark{t.epoch, t.active.arena.last}
 	if since.epoch == t.epoch {
-		t.active.find(key, since.upTo, &s.stack)
+		t.active.find(key, since.upTo, everywhere, &s.stack)
 	}
 	if since.epoch == t.epoch && !s.stack.summarized && len(s.stack.longs) == 0 {
 		t.mu.RUnlock()
 		r.Whole = s.stack.whole
 	} else {
 		s.stack.reset()
-		t.active.find(key, nowhere, &s.stack)
+		t.active.find(key, nowhere, everywhere, &s.stack)
 		for _, m := range slices.Backward(t.frozen) {
-			m.find(key, nowhere, &s.stack)
+			m.find(key, nowhere, everywhere, &s.stack)
 		}
 		v := t.use()
 		t.mu.RUnlock()

@@ -17,7 +17,7 @@ type Snapshot struct {
 func (t *Tree) Snapshot() *Snapshot {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return &Snapshot{t, t.active, t.active.values.last, slices.Clone(t.frozen), t.use(), t.damage}
+	return &Snapshot{t, t.active, t.active.arena.last, slices.Clone(t.frozen), t.use(), t.damage}
 }
 
 // Get reads the whole of a key's value.
@@ -28,12 +28,10 @@ func (sn *Snapshot) Get(key []byte) (Reading, error) {
 	t, s := sn.tree, searches.Get().(*search)
 	defer s.release()
 	t.mu.RLock()
-	if slot := sn.active.slot(key, sn.active.hash(key)); *slot != 0 {
-		sn.active.gather(keyID(*slot)-1, nowhere, sn.upTo, &s.stack)
-	}
+	sn.active.find(key, nowhere, sn.upTo, &s.stack)
 	t.mu.RUnlock()
 	for _, m := range slices.Backward(sn.frozen) {
-		m.find(key, nowhere, &s.stack)
+		m.find(key, nowhere, everywhere, &s.stack)
 	}
 	if err := sn.version.find(key, &s.stack, &s.cursor, sn.damage); err != nil {
 		return Reading{}, err
@@ -46,8 +44,6 @@ func (sn *Snapshot) Get(key []byte) (Reading, error) {
 // Walk is as Tree.Walk. The walk may outlive the snapshot.
 func (sn *Snapshot) Walk() *Walk {
 	t := sn.tree
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	sn.version.users.Add(1)
 	w := &Walk{operator: t.opts.MergeOperator, version: sn.version}
 	w.merge = merge{tree: t, lost: sn.damage.lost, holes: sn.damage.holes, cuts: sn.version.cuts}

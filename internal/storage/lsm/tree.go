@@ -126,6 +126,7 @@ type Tree struct {
 	lastID             atomic.Uint64
 	awaited            atomic.Int32 // calls to Await
 	toFlush, toCompact signal.Nudge
+	toSort             signal.Nudge
 	installed          signal.Broadcast
 	ctx                context.Context // ends when the tree closes or fails
 	stop               context.CancelCauseFunc
@@ -138,8 +139,9 @@ func Open(opts Options) (_ *Tree, err error) {
 	opts.L0TablesMax = cmp.Or(opts.L0TablesMax, int(vfs.DescriptorLimit()/8))
 	t := &Tree{
 		opts: opts, epoch: 1, damage: new(damage).clone(), setAside: map[uint64]*file{}, installing: signal.NewMutex(),
-		active: newMemtable(&opts, 0), toFlush: signal.NewNudge(), toCompact: signal.NewNudge(),
+		toFlush: signal.NewNudge(), toCompact: signal.NewNudge(), toSort: signal.NewNudge(),
 	}
+	t.active = newMemtable(&t.opts, nil)
 	t.compactor = compactor{tree: t, compacting: signal.NewMutex(), replacing: signal.NewMutex(), misfits: misfits{}}
 	if t.current, err = t.load(); err != nil {
 		return nil, err
@@ -160,6 +162,7 @@ func Open(opts Options) (_ *Tree, err error) {
 		return t, nil
 	}
 	t.toCompact.Send()
+	t.workers.Go(t.sortInSpareTime)
 	t.workers.Go(func() { t.work(t.toFlush, t.flushOldest) })
 	t.workers.Go(func() { t.work(t.toCompact, t.compactor.compactOnce) })
 	return t, nil
@@ -246,8 +249,10 @@ func (t *Tree) useKnown() (*version, *damage) {
 func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.active.addAll(entries)
-	return t.active.bytes
+	if t.active.addAll(entries); len(t.active.unsorted) >= sortedRunKeys {
+		t.toSort.Send()
+	}
+	return t.active.size()
 }
 
 // WriteStall reports whether flushes or compactions must catch up before more is
@@ -293,9 +298,9 @@ func (t *Tree) Size() int64 {
 func (t *Tree) Unflushed() int64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	n := t.active.contentBytes()
+	n := t.active.plainBytes
 	for _, m := range t.frozen {
-		n += m.contentBytes()
+		n += m.plainBytes
 	}
 	return n
 }
@@ -304,9 +309,9 @@ func (t *Tree) Unflushed() int64 {
 func (t *Tree) Entries() uint64 {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	n := uint64(t.active.keys.count)
+	n := uint64(t.active.keys)
 	for _, m := range t.frozen {
-		n += uint64(m.keys.count)
+		n += uint64(m.keys)
 	}
 	for _, f := range t.current.files {
 		n += f.Count()

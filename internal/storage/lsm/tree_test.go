@@ -41,7 +41,7 @@ func concatenate(b []byte, changes [][]byte, _ bool) ([]byte, error) {
 func options(files vfs.FS) Options {
 	return Options{
 		FS: files, Dir: dir, MemtableBytes: 32 << 10, Fences: [][]byte{key(1000)}, MergeOperator: concatenate,
-		Replicated: Range{[]byte{}, key(1000)},
+		Replicated: Range{[]byte{}, key(1000)}, Worded: Range{[]byte{}, key(1000)},
 	}
 }
 
@@ -547,30 +547,20 @@ func TestExpiredKeysGoAlthoughNothingIsWrittenNearThem(t *testing.T) {
 }
 
 func TestLargeValuesAmongSmallWasteNoMemory(t *testing.T) {
-	var a arena
-	fresh := 0
-	for i := range 1000 {
-		_, b := a.reserve(10 + i%2*chunkBytesMax/7)
-		if slices.Max(b) != 0 {
-			t.Fatal("two strings share bytes")
+	for _, large := range []int{inlineBytesMax, chunkBytesMax / 7} {
+		m, taken := newMemtable(&Options{}, nil), 0
+		for i := range 4000 {
+			m.addAll([]sstable.Entry{{Key: key(i), Value: make([]byte, 10+i%2*(large-10))}})
 		}
-		for j := range b {
-			b[j] = 1
+		for _, b := range slices.Concat(m.arena.chunks, m.large) {
+			taken += cap(b)
 		}
-	}
-	ends := map[*byte]bool{} // chunks that end alike are one allocation
-	for _, chunk := range a.chunks {
-		if end := &chunk[len(chunk)-1]; !ends[end] {
-			ends[end], fresh = true, fresh+len(chunk)
+		if taken > int(m.bytes)*21/20 {
+			t.Errorf("%d bytes of entries take %d", m.bytes, taken)
 		}
-	}
-	if large := 500 * chunkBytesMax / 7; fresh > large*21/20 {
-		t.Errorf("%d bytes of strings took %d", large, fresh)
 	}
 }
 
-// Binaries that know only the first format load it in this way. If they got as far as a
-// stamped table they would take it for damage, and throw the store away.
 func TestAnOlderBinaryRefusesTheManifest(t *testing.T) {
 	files := vfstest.NewMem()
 	s := newSubject(t, options(files), 1)

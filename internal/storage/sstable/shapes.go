@@ -72,11 +72,11 @@ func (v *shaped) cut(words byte, b []byte) bool {
 	return len(v.length) > 0
 }
 
-// code returns the first byte of a value's stored form, or zero if the list has no room for its shape.
-func (s *shaper) code(v *shaped) byte {
+// code returns the first byte of a value's stored form, or zero if its shape is not listed and cannot be.
+func (s *shaper) code(v *shaped, mayList bool) byte {
 	for i := byte(binary.LittleEndian.Uint64(v.shape[:]) * spreadFactor >> 56); ; i++ {
 		if s.codes[i] == 0 {
-			if len(s.list) == shapesMax {
+			if len(s.list) == shapesMax || !mayList {
 				return 0
 			} else if len(s.list) == 0 {
 				s.time = v.time

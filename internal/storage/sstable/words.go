@@ -22,25 +22,52 @@ const (
 
 // A Vocabulary gives codes to the words of one table after another. It keeps its list for as long as that
 // suits them, and open tables with equal lists share one, which then stays in the processor's cache.
-// The zero value is ready. One Writer at a time may use it.
+// The zero value is ready. One Writer at a time may use it, until it is sealed.
+//
+// It can also code values ahead of their tables, so that they take less memory, and writing them is only a copy.
+// Next begins that, and Seal ends it.
 type Vocabulary struct {
-	words  []uint64
+	list   []byte                     // the words, as a table has them
+	sealed bool                       // it changes no more
 	used   []bool                     // of each word, by the latest table
 	codes  *[1 << wordSlotBits]uint16 // a hash table, at most half full
 	shaper shaper                     // of the latest table
 }
 
-// beginTable starts a new list, unless the last table used three quarters of this one.
-func (v *Vocabulary) beginTable() {
+// Next returns a vocabulary for AppendCoded, which has v's words if they still suit. v may be nil.
+func (v *Vocabulary) Next() *Vocabulary {
+	next := new(Vocabulary)
+	if v != nil && v.suits() {
+		next.list, next.used, next.codes = slices.Clone(v.list), make([]bool, len(v.used)), new(*v.codes)
+	}
+	return next
+}
+
+// Seal stops v from changing, so that any number of readers and tables can use it. It spells out what it lacks.
+func (v *Vocabulary) Seal() { v.sealed = true }
+
+// Size returns about how many bytes v adds to each table.
+func (v *Vocabulary) Size() int { return len(v.list) + len(v.shaper.list)*len(shape{}) }
+
+// suits reports whether three quarters of the list have been used, since the latest table began.
+func (v *Vocabulary) suits() bool {
 	unused := 0
 	for _, used := range v.used {
 		if !used {
 			unused++
 		}
 	}
-	if clear(v.used); v.codes == nil || unused > len(v.words)/4 {
-		*v = Vocabulary{codes: new([1 << wordSlotBits]uint16)}
+	return v.codes != nil && unused <= len(v.used)/4
+}
+
+// beginTable starts a new list, unless this one suits.
+func (v *Vocabulary) beginTable() {
+	if v.sealed {
+		return
+	} else if !v.suits() {
+		*v = Vocabulary{}
 	}
+	clear(v.used)
 	v.shaper = shaper{}
 }
 
@@ -48,42 +75,45 @@ func (v *Vocabulary) beginTable() {
 func (v *Vocabulary) code(word uint64) uint16 {
 	for i := word * spreadFactor >> (64 - wordSlotBits); ; i++ {
 		code := &v.codes[i%uint64(len(v.codes))]
-		if *code == 0 && len(v.words) == wordsMax {
+		if *code == 0 && (len(v.used) == wordsMax || v.sealed) {
 			return 0
 		} else if *code == 0 {
-			v.words, v.used, *code = append(v.words, word), append(v.used, false), uint16(len(v.words)+1)
+			v.list, v.used, *code = binary.LittleEndian.AppendUint64(v.list, word), append(v.used, true), uint16(len(v.used)+1)
 		}
-		if v.words[*code-1] == word {
-			v.used[*code-1] = true
+		if binary.LittleEndian.Uint64(v.list[int(*code-1)*wordBytes:]) == word {
+			if !v.sealed {
+				v.used[*code-1] = true
+			}
 			return *code
 		}
 	}
 }
 
 func (v *Vocabulary) appendList(b []byte) []byte {
-	b = codec.AppendUint(b, len(v.words)*wordBytes)
-	for _, word := range v.words {
-		b = binary.LittleEndian.AppendUint64(b, word)
-	}
-	return v.shaper.append(b)
+	return v.shaper.append(codec.AppendBytes(b, v.list))
 }
 
-// appendCoded appends the stored form of a value that is not empty.
-func (v *Vocabulary) appendCoded(b, value []byte) []byte {
+// AppendCoded appends the stored form of a value that is not empty.
+func (v *Vocabulary) AppendCoded(b, value []byte) []byte {
 	end := 1 + int(value[0])*wordBytes
-	if value[0] >= unworded || end > len(value) {
+	if value[0] >= unworded || end > len(value) || v.sealed && v.codes == nil {
 		return append(append(b, unworded), value...)
+	} else if v.codes == nil {
+		v.codes = new([1 << wordSlotBits]uint16)
 	}
 	var parts shaped
 	var shapeCode byte
 	if parts.cut(value[0], value[end:]) {
-		shapeCode = v.shaper.code(&parts)
+		shapeCode = v.shaper.code(&parts, !v.sealed)
 	}
+	b = slices.Grow(b, len(value)+int(value[0])+2*binary.MaxVarintLen64)
 	b = append(b, max(shapeCode, value[0]))
-	for at := 1; at < end; at += wordBytes {
-		code := v.code(binary.LittleEndian.Uint64(value[at:]))
-		if b = binary.AppendUvarint(b, uint64(code)); code == 0 {
-			b = append(b, value[at:at+wordBytes]...)
+	for words := value[1:end]; len(words) >= wordBytes; words = words[wordBytes:] {
+		code := v.code(binary.LittleEndian.Uint64(words))
+		long := (code + 0x3f80) >> 14 // whether it takes two bytes, which a branch would often guess wrong
+		b = append(b, byte(code&0x7f|long<<7), byte(code>>7))[:len(b)+1+int(long)]
+		if code == 0 {
+			b = append(b, words[:wordBytes]...)
 		}
 	}
 	if shapeCode > 0 {
@@ -92,8 +122,14 @@ func (v *Vocabulary) appendCoded(b, value []byte) []byte {
 	return append(b, value[end:]...)
 }
 
-// appendDecoded reverses appendCoded, and reports whether the stored form is well made.
-func appendDecoded(b, stored []byte, list string, known *shapes) (_ []byte, ok bool) {
+// AppendDecoded reverses AppendCoded.
+func (v *Vocabulary) AppendDecoded(b, coded []byte) []byte {
+	b, _ = appendDecoded(b, coded, v.list, &v.shaper.shapes) // which has not left memory
+	return b
+}
+
+// appendDecoded reverses AppendCoded, and reports whether the stored form is well made.
+func appendDecoded[List string | []byte](b, stored []byte, list List, known *shapes) (_ []byte, ok bool) {
 	count, rest := int(stored[0]), stored[1:]
 	var of *shape
 	if count == unworded || count > unworded+len(known.list) {
@@ -104,11 +140,17 @@ func appendDecoded(b, stored []byte, list string, known *shapes) (_ []byte, ok b
 	}
 	b = slices.Grow(b, len(shape{})+binary.MaxVarintLen64+count*wordBytes+len(rest))
 	for b = append(b, byte(count)); count > 0; count-- {
-		switch code, size := binary.Uvarint(rest); {
-		case size > 0 && code > 0 && code <= uint64(len(list)/wordBytes):
-			word := binary.LittleEndian.Uint64([]byte(list[(code-1)*wordBytes:][:wordBytes]))
-			b, rest = binary.LittleEndian.AppendUint64(b, word), rest[size:]
-		case size == 1 && code == 0 && len(rest) > wordBytes:
+		if len(rest) == 0 {
+			return b, false
+		}
+		long := int(rest[0] >> 7) // whether its code has a second byte, which a branch would often guess wrong
+		if len(rest) <= long {
+			return b, false
+		}
+		switch code := int(rest[0]&0x7f) | long*int(rest[long])<<7; {
+		case code > 0 && code <= min(len(list)/wordBytes, wordsMax):
+			b, rest = append(b, list[(code-1)*wordBytes:][:wordBytes]...), rest[1+long:]
+		case rest[0] == 0 && len(rest) > wordBytes:
 			b, rest = append(b, rest[1:1+wordBytes]...), rest[1+wordBytes:]
 		default:
 			return b, false

@@ -53,18 +53,18 @@ type Writer struct {
 
 // buffers pass from one Writer to the next, since a flush writes dozens of tables.
 type buffers struct {
-	plain     []byte // the block being filled
-	coded     []byte // the value in hand
-	unwritten []byte
-	index     []byte
-	sums      []uint64 // of the keys, for the filter
+	plain          []byte // the block being filled
+	coded, decoded []byte // the value in hand
+	unwritten      []byte
+	index          []byte
+	sums           []uint64 // of the keys, for the filter
 }
 
 var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 func (w *Writer) releaseBuffers() {
 	if b := w.buffers; b != nil {
-		*b = buffers{b.plain[:0], b.coded, b.unwritten[:0], b.index[:0], b.sums[:0]}
+		*b = buffers{b.plain[:0], b.coded, b.decoded, b.unwritten[:0], b.index[:0], b.sums[:0]}
 		w.buffers, w.err = nil, cmp.Or(w.err, fs.ErrClosed)
 		spareBuffers.Put(b)
 	}
@@ -84,7 +84,18 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 }
 
 // Add appends an entry. Keys must come in increasing order, and none is empty.
-func (w *Writer) Add(e Entry) error {
+func (w *Writer) Add(e Entry) error { return w.add(e, false) }
+
+// AddCoded is Add for an entry whose value a sealed vocabulary has coded. If that is the table's own, it is only copied.
+func (w *Writer) AddCoded(e Entry, by *Vocabulary) error {
+	if w.style.Words != by && w.err == nil {
+		w.decoded = by.AppendDecoded(w.decoded[:0], e.Value)
+		e.Value = w.decoded
+	}
+	return w.add(e, w.style.Words == by)
+}
+
+func (w *Writer) add(e Entry, coded bool) error {
 	if w.err != nil {
 		return w.err
 	} else if e.Long {
@@ -92,8 +103,8 @@ func (w *Writer) Add(e Entry) error {
 		w.endPage()
 		e.Value = nil
 	} else {
-		if w.style.Words != nil && len(e.Value) > 0 {
-			w.coded = w.style.Words.appendCoded(w.coded[:0], e.Value)
+		if w.style.Words != nil && len(e.Value) > 0 && !coded {
+			w.coded = w.style.Words.AppendCoded(w.coded[:0], e.Value)
 			e.Value = w.coded
 		}
 		w.begin(e.Key, len(w.plain)+len(e.Value)/2 >= w.style.BlockBytes)
