@@ -51,7 +51,7 @@ const (
 // BaseStyle is how to write the tables that will be the bulk of a tree, and l0Style those that lie over others.
 var BaseStyle, l0Style = sstable.Style{BlockBytes: blockBytes}, sstable.Style{BlockBytes: blockBytes, Filtered: true}
 
-// A compactor chooses, paces and runs a tree's compactions, one at a time.
+// A compactor chooses, paces and runs a tree's compactions: one at a time, unless they are late (parallel.go).
 type compactor struct {
 	tree *Tree
 	// compacting is held to take virtual tables away or change partitions' bounds.
@@ -60,9 +60,9 @@ type compactor struct {
 	// So such a block is lost either before that, which drops the compaction, or once its table is gone.
 	// It is taken after the tree's installing.
 	replacing signal.Mutex
-	replaced  []virtualTable     // by that install; it needs the tree's mu
-	words     sstable.Vocabulary // it needs compacting
-	misfits   misfits            // it needs compacting
+	replaced  []virtualTable                 // by that install; it needs the tree's mu
+	words     [workersMax]sstable.Vocabulary // they need compacting
+	misfits   misfits                        // it needs compacting, and a job that notes one also the tree's mu
 	intake    intake
 	queued    atomic.Int32 // calls to Compact
 	fellDue   atomic.Bool  // for its L0 bytes, since the tree was opened
@@ -101,12 +101,12 @@ type job struct {
 	lasts    time.Duration // if there is no hurry
 	metadata []byte        // of the version that the partition is from
 	rewriter Rewriter      // if not nil, takes the place of the tree's operators
+	worker   int           // its number among those that run at once
 }
 
 // pick returns the job that is most due, if any is, and charges it to the intake's credit.
 // Wear alone makes a partition due only if it fits in room: an attempt that failed would take the room from the repair of the very hole that it is for.
 func (c *compactor) pick(v *version, room int64) job {
-	share := func(p *partition) float64 { return float64(p.l0Bytes) / float64(p.baseBytes+1) }
 	c.tree.mu.Lock()
 	defer c.tree.mu.Unlock()
 	in, large := &c.intake, v.baseBytes >= largeMemtables*c.tree.opts.MemtableBytes
@@ -129,7 +129,7 @@ func (c *compactor) pick(v *version, room int64) job {
 			return paced(p, 0, urgentPace)
 		case c.worn(v, p) && p.bytes() <= room || c.mostlyExpired(p): // nothing may ever be written there again
 			return paced(p, 0, urgentPace)
-		case share(p) > share(fullest):
+		case p.l0Share() > fullest.l0Share():
 			fullest = p
 		}
 	}
@@ -177,6 +177,8 @@ func (v *version) paceForDepth() (deepest *partition, pace float64) {
 	}
 	return deepest, pace
 }
+
+func (p *partition) l0Share() float64 { return float64(p.l0Bytes) / float64(p.baseBytes+1) }
 
 func (p *partition) worthPacing() bool { return p.l0Bytes > 0 && p.l0Bytes >= p.baseBytes/8 }
 
@@ -259,11 +261,12 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 	v := c.tree.useCurrent()
 	bytesMax := c.partitionBytesMax(v)
 	reshaped := !slices.EqualFunc(v.partitions, c.reshape(v.partitions, bytesMax), func(p, q partition) bool { return bytes.Equal(p.from, q.from) })
-	var due job
+	var jobs []job
 	wantsRoom := c.anyWorn(v)
 	if !reshaped {
 		room := disk.RoomFor(c.tree.opts.FS, disk.Frees)
-		if due = c.pick(v, room); due.partition != nil && c.misfits.has(due, room) {
+		due := c.pick(v, room)
+		if due.partition != nil && c.misfits.has(due, room) {
 			due, wantsRoom = c.insteadOfMisfit(v, room), true
 		}
 		if due.lasts > 0 && c.pressed.Load() {
@@ -271,14 +274,16 @@ func (c *compactor) compactOnce() (worked bool, err error) {
 		} else if due.partition == nil {
 			due = c.forRoom(v, room)
 		}
-		due.metadata = v.metadata
+		if due.metadata = v.metadata; due.partition != nil {
+			jobs = c.withCompanions(due, v, room)
+		}
 	}
 	v.release() // only a compaction takes virtual tables away
 	switch {
 	case reshaped:
 		return true, c.tree.install(change{partitions: func(current []partition) []partition { return c.reshape(current, bytesMax) }})
-	case due.partition != nil:
-		return true, c.compact(c.tree.ctx, due, bytesMax)
+	case len(jobs) > 0:
+		return true, c.compactAll(c.tree.ctx, jobs, bytesMax)
 	case wantsRoom && v.stallsWrites(): // so that writes are refused, and do not wait
 		return false, disk.ErrNoRoom
 	case wantsRoom:
@@ -336,7 +341,7 @@ func (t *Tree) compactPartitions(ctx context.Context, from, to []byte) error {
 // compact needs c.compacting. If the disk has no room for j, it gives back what it has written, notes the misfit, and returns nil.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words, rest: c.compactionRest(p.tables[first:], j.lasts)}
+	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words[j.worker], rest: c.compactionRest(p.tables[first:], j.lasts)}
 	out.task.Budget, out.ifRoom = c.tree.opts.Budget, true
 	if out.foldUnder(j.metadata); j.rewriter != nil {
 		out.operatorsOf = j.rewriter(j.metadata)
@@ -351,7 +356,10 @@ func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) er
 	began := m
 	if err := c.writeMerged(&m, p.tables[first:], first == 0, out); err != nil {
 		if out.discard(); disk.NoSpace(err) {
-			c.misfits.note(j, disk.RoomFor(c.tree.opts.FS, disk.Frees))
+			room := disk.RoomFor(c.tree.opts.FS, disk.Frees)
+			c.tree.mu.Lock()
+			defer c.tree.mu.Unlock()
+			c.misfits.note(j, room)
 			return nil
 		}
 		return err

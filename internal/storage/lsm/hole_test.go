@@ -123,15 +123,15 @@ func (s *subject) replace(keys Range, entries []sstable.Entry) {
 
 func TestDamageCostsItsKeysThroughFlushesCompactionsAndCrashes(t *testing.T) {
 	refused := 0
-	for seed := range uint64(20) {
+	for seed := range uint64(26) {
 		files := disktest.New()
-		s := newSubject(t, options(files), seed)
+		s := newSubject(t, onCoresIf(seed >= 20, options(files)), seed)
 		reopen := func(change func()) {
 			s.Close()
 			files = files.Crash(0, seed)
 			s.opts.FS = files
 			change()
-			s.open(options(files))
+			s.open(onCoresIf(seed >= 20, options(files)))
 		}
 		for range 4 {
 			for range 5 {

@@ -106,7 +106,7 @@ func (c *compactor) compactionRest(tables []virtualTable, lasts time.Duration) f
 		case c.excess(v, l0Percent) > c.intake.bytes || c.queued.Load() > 0 || c.pressed.Load():
 			rest = c.tree.opts.ifShared(restMin)
 		}
-		if v.depth > depthMax || c.excess(v, l0Percent) > c.intake.bytes {
+		if c.late(v) {
 			return max(rest, c.tree.opts.Budget.ChargeLate(budget.Slice, shareMax*behind))
 		}
 		return max(rest, c.tree.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, shareMax*behind))

@@ -162,10 +162,10 @@ func TestATreeBehavesAsAMap(t *testing.T) {
 	const keys = 12_000
 	var splits, joins, cutTables atomic.Int32
 	t.Run("seeds", func(t *testing.T) {
-		for seed := range uint64(8) {
+		for seed := range uint64(10) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				s := newSubject(t, options(vfstest.NewMem()), seed)
+				s := newSubject(t, onCoresIf(seed >= 8, options(vfstest.NewMem())), seed)
 				old, oldWant, partitions := s.Walk(), map[string]string{}, 2
 				for range 200 {
 					s.step(keys)
