@@ -17,7 +17,11 @@ type Packer struct {
 	latest []uint64
 	missed map[causal.Origin]uint64
 	time   int64
+	awaits []byte // of the edit in hand, which follow its key
 }
+
+// keptAwaitsBytesMax keeps the buffer of one large edit from being held for good.
+const keptAwaitsBytesMax = 4 << 10
 
 // NewPacker returns one that begins with a codebook, which may be the zero one.
 func NewPacker(book *Codebook) *Packer {
@@ -31,22 +35,29 @@ func NewPacker(book *Codebook) *Packer {
 // Codebook returns the one that Pack uses now.
 func (p *Packer) Codebook() *Codebook { return p.book }
 
-// A plainReader reads a plain batch, and finds whether Unpack would write its numbers in as many bytes.
+// A plainReader reads a plain batch, and counts the bytes in which Unpack would write what it has read.
+// That is fewer if a number has needless bytes.
 type plainReader struct {
 	codec.Reader
-	padded bool
+	unpacked int
 }
 
 func (r *plainReader) number() uint64 {
-	left := len(r.Rest())
 	n := r.Uint()
-	r.padded = r.padded || left-len(r.Rest()) != (bits.Len64(n|1)+6)/7
+	r.unpacked += (bits.Len64(n|1) + 6) / 7
 	return n
 }
 
-func (r *plainReader) bytes() []byte { return r.Take(r.number()) }
+// kept counts some bytes that are packed as they are.
+func (r *plainReader) kept(b []byte) []byte {
+	r.unpacked += len(b)
+	return b
+}
+
+func (r *plainReader) bytes() []byte { return r.kept(r.Take(r.number())) }
 
 func (r *plainReader) dot() causal.Dot {
+	r.unpacked += 8
 	return causal.Dot{Origin: causal.Origin(r.Fixed()), Counter: r.number()}
 }
 
@@ -54,15 +65,19 @@ func (r *plainReader) dot() causal.Dot {
 // It fails only if causal.BatchSpan does. A batch that is malformed after that comes back as it was.
 func (p *Packer) Pack(b, plain []byte) (_ []byte, follows causal.Hash, err error) {
 	r := plainReader{Reader: *codec.NewReader(plain)}
-	first, time, follows, needs := r.dot(), int64(r.number()), causal.ReadHash(&r.Reader), r.Rest()
+	first, time, link := r.dot(), int64(r.number()), r.Rest()
+	follows, needs := causal.ReadHash(&r.Reader), r.Rest()
 	causal.ReadOptionalDot(&r.Reader)
 	needs = needs[:len(needs)-len(r.Rest())]
+	r.kept(link[:len(link)-len(r.Rest())])
 	author, edits := r.bytes(), r.Fitting(r.number(), 1)
 	if edits == 0 || !first.Valid() || len(author) > causal.AuthorBytesMax {
 		return b, 0, codec.ErrMalformed
 	}
-	b = p.appendDot(b, first, 0, 0)
-	p.noteLatest(first, time)
+	b, number := p.appendDot(b, first, 0, 0)
+	if p.time = time; number > 0 {
+		p.latest[number-1] = first.Counter
+	}
 
 	authorNumber, needsNumber := numberOfText(&p.authors, author), numberOfText(&p.needs, needs)
 	flagsAt := len(b)
@@ -76,7 +91,7 @@ func (p *Packer) Pack(b, plain []byte) (_ []byte, follows causal.Hash, err error
 	for left := edits; left > 0 && !r.Failed(); left-- {
 		b = p.packEdit(b, &r, left == 1)
 	}
-	if r.padded || r.Done() != nil {
+	if r.unpacked != len(plain) || r.Done() != nil {
 		b = append(appendFlags(b[:flagsAt], batchVerbatim, edits), plain...)
 	}
 	return b, follows, nil
@@ -89,28 +104,31 @@ func appendFlags(b []byte, flags, edits int) []byte {
 	return codec.AppendUint(codec.AppendUint(b, flags|batchSeveral), edits)
 }
 
-// appendDot appends a dot, with some flags under its origin's number.
-func (p *Packer) appendDot(b []byte, d causal.Dot, flags, flagBits int) []byte {
-	number := int(p.origins.numbers[d.Origin])
+// appendDot appends a dot, with some flags under its origin's number, which it returns.
+func (p *Packer) appendDot(b []byte, d causal.Dot, flags, flagBits int) (_ []byte, number int) {
+	number = int(p.origins.numbers[d.Origin])
 	if b = codec.AppendUint(b, number<<flagBits|flags); number == 0 {
 		p.missOrigin(d)
-		return codec.AppendInt(appendSpelt(b, d.Origin), int64(d.Counter))
+		return codec.AppendInt(appendSpelt(b, d.Origin), int64(d.Counter)), 0
 	}
 	p.origins.hit(number)
-	return codec.AppendInt(b, int64(d.Counter-p.book.origins[number-1].Counter))
+	return codec.AppendInt(b, int64(d.Counter-p.book.origins[number-1].Counter)), number
 }
 
 func (p *Packer) packEdit(b []byte, r *plainReader, last bool) []byte {
-	awaited := r.Fitting(r.number(), 1)
-	awaits := *r
-	for range awaited {
-		r.dot()
-		effect := causal.Effect(r.Narrow(1))
-		if readDetail(&r.Reader, effect); effect >= 1<<causal.EffectBits {
+	awaited, awaits := r.Fitting(r.number(), 1), p.awaits[:0]
+	for i := 0; i < awaited && !r.Failed(); i++ {
+		d, effect := r.dot(), r.number()
+		if effect >= 1<<causal.EffectBits {
 			r.Fail()
 		}
+		awaits, _ = p.appendDot(awaits, d, int(effect), causal.EffectBits)
+		awaits = append(awaits, r.kept(readDetail(&r.Reader, causal.Effect(effect)))...)
 	}
-	extras, key, value := causal.SkipExtras(&r.Reader), r.bytes(), r.bytes()
+	if cap(awaits) <= keptAwaitsBytesMax {
+		p.awaits = awaits
+	}
+	extras, key, value := r.kept(causal.SkipExtras(&r.Reader)), r.bytes(), r.bytes()
 	if r.Failed() {
 		return b
 	}
@@ -123,12 +141,7 @@ func (p *Packer) packEdit(b []byte, r *plainReader, last bool) []byte {
 			flags, value = flags|number<<prefixShift, value[len(p.book.prefixes[number-1]):]
 		}
 	}
-	b = p.appendKey(codec.AppendUint(b, flags), key)
-	for range awaited {
-		d, effect := causal.Dot{Origin: causal.Origin(awaits.Fixed()), Counter: awaits.Uint()}, awaits.Narrow(1)
-		b = p.appendDot(b, d, int(effect), causal.EffectBits)
-		b = append(b, readDetail(&awaits.Reader, causal.Effect(effect))...)
-	}
+	b = append(p.appendKey(codec.AppendUint(b, flags), key), awaits...)
 	if flags&fewMax == 0 {
 		b = codec.AppendBytes(b, extras)
 	}

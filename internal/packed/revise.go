@@ -105,13 +105,6 @@ func (p *Packer) missOrigin(d causal.Dot) {
 	p.missed[d.Origin] = max(p.missed[d.Origin], d.Counter)
 }
 
-func (p *Packer) noteLatest(first causal.Dot, time int64) {
-	if number := p.origins.numbers[first.Origin]; number > 0 {
-		p.latest[number-1] = first.Counter
-	}
-	p.time = time
-}
-
 // Wasted returns about how many bytes would have been saved since the last revision, had Extend been called sooner.
 func (p *Packer) Wasted() int {
 	few := p.needs.wasted + p.extras.wasted + p.prefixes.wasted

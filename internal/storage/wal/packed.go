@@ -6,6 +6,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // From disk number 4 on, the window's blocks hold packed batches. Each entry has its length, so a reader by origin
@@ -20,6 +21,8 @@ import (
 // the first that is blockBytes further on, since a bad page could take both. See journal/packed-batches.md.
 const (
 	followsBytes = 7
+	// prefetchAhead is how many entries before its turn a batch is fetched. It may have waited a second for a sync.
+	prefetchAhead = 4
 	// A codebook is extended once that would have saved wasteFactor times its size, and wasteBytesMin more.
 	wasteFactor, wasteBytesMin = 2, 256
 )
@@ -73,6 +76,9 @@ func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit i
 	}
 	b = w.appendHead(b, at)
 	for limit += len(b); taken < len(entries) && len(b) < limit; taken++ {
+		if ahead := taken + prefetchAhead; ahead < len(entries) {
+			prefetchBatch(&entries[ahead])
+		}
 		e, batch := &entries[taken], w.batch[:0]
 		if len(e.Batch) > 0 {
 			var follows causal.Hash
@@ -92,6 +98,12 @@ func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit i
 		}
 	}
 	return b, taken
+}
+
+// prefetchBatch brings the start of an entry's batch into the processor's cache.
+func prefetchBatch(e *Entry) {
+	const bytesMax = 256 // past which the processor sees for itself what comes next
+	prefetch.All(e.Batch[:min(len(e.Batch), bytesMax)])
 }
 
 // A placedCodebook is the last that a scanner has read, and the block that it was in.

@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -52,6 +53,7 @@ func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resum
 	if r.uncached && r.at.offset == 0 {
 		vfs.Uncache(file.file)
 	}
+	var blocks [][]Entry
 	resumes = seg.next
 	for r.position = position; r.position < seg.next; {
 		b, found := file.next(r.position)
@@ -64,17 +66,17 @@ func (r *reader) readFile(seg *segment, position uint64) (entries []Entry, resum
 			resumes = min(resumes, b.next())
 			break
 		}
-		if len(entries) == 0 {
+		if len(blocks) == 0 {
 			r.stream.noteBookmark(seg.salt, bookmark{b.first, b.offset})
 		}
 		next := min(b.next(), seg.next) // a start may have cut the block short
-		entries = append(entries, b.entries[r.position-b.first:next-b.first]...)
+		blocks = append(blocks, b.entries[r.position-b.first:next-b.first])
 		if r.position, r.at = next, file.place; file.offset+blockBytes > file.chunkAt+chunkBytes {
 			break
 		}
 	}
 	r.book = file.book
-	return entries, resumes, file.close()
+	return slices.Concat(blocks...), resumes, file.close()
 }
 
 // open returns a scanner of a segment's file, at or before the block that has a position.

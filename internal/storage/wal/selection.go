@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/prefetch"
 )
 
 const (
@@ -264,10 +263,9 @@ func (s *Selection) scan(bytes int, synced uint64) int {
 // yield adds an entry of the page to the result, unless it is malformed.
 // Its caller's coding of the batch would wait for memory, so it prefetches the start of that.
 func (s *Selection) yield(i int) bool {
-	const prefetchBytes = 256 // past which the processor sees for itself what comes next
 	e, ok := s.page.entry(i, &s.plain)
 	if ok {
-		prefetch.All(e.Batch[:min(len(e.Batch), prefetchBytes)])
+		prefetchBatch(&e)
 		s.yielded = append(s.yielded, e)
 	}
 	return ok
