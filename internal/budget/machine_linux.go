@@ -16,8 +16,14 @@ import (
 // no more than the kernel says, since other programs matter there. On more, hundreds of
 // members may share the machine, and none could help the others by giving way.
 // Long calls take only time that is spare, so theirs counts as idle.
+//
+// Under a quota of one core it also holds Go to one processor, unless GOMAXPROCS is set. Go would take two, and all
+// that asks how many there are, such as the links' beat, would then count on a core that the quota does not give.
 func ThisMachine() Machine {
 	cores := min(float64(runtime.NumCPU()), quota(os.DirFS("/")))
+	if cores <= 1 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
 	used, idle := perSecond(func() float64 { return usedTime().Seconds() }), func() float64 { return cores }
 	if runtime.NumCPU() < roomyCores && idleSeconds() > 0 {
 		idle = perSecond(idleSeconds)
