@@ -75,7 +75,7 @@ func (b *Batch) Parse(data []byte) error {
 	return err
 }
 
-// View is Parse for those who read every edit. It leaves out the Hash, and makes the keys with a Texts.
+// View is Parse for those who read every edit. It leaves out the Hash, and makes the keys and cuts with a Texts.
 func (b *Batch) View(data []byte, keys *codec.Texts) error {
 	r := codec.NewReader(data)
 	b.readHeader(r)
@@ -98,7 +98,7 @@ func BatchKeys(data []byte, keys *codec.Texts) iter.Seq[string] {
 		for range r.Count(editBytes) {
 			for range r.Count(1) {
 				a := Awaited{Dot: ReadDot(r), Effect: Effect(r.Uint())}
-				a.ReadDetail(r, 0)
+				a.ReadDetail(r, 0, keys)
 			}
 			if SkipExtras(r); !yield(keys.Of(r.Bytes())) {
 				return

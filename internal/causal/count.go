@@ -148,6 +148,34 @@ func (counts Counts) append(b []byte, padded bool) []byte {
 	return b
 }
 
+// skipCounts passes over what Counts.Append wrote.
+func skipCounts(r *codec.Reader) {
+	for range r.Count(2) {
+		flags := r.Uint()
+		if flags&countPath != 0 {
+			r.Uint()
+			r.Bytes()
+		}
+		if flags&countDot != 0 {
+			ReadDot(r)
+		}
+		if flags&countTime != 0 {
+			r.Int()
+		}
+		if flags&countAuthor != 0 {
+			r.Bytes()
+		}
+		if flags&countWraps != 0 {
+			r.Int()
+		}
+		if flags&countPadded != 0 {
+			r.Fixed()
+		} else {
+			r.Int()
+		}
+	}
+}
+
 // ReadCounts reads what Counts.Append wrote.
 func ReadCounts(r *codec.Reader) Counts {
 	var c Count

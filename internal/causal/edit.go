@@ -77,9 +77,9 @@ func (a Awaited) AppendDetail(b []byte, time int64) []byte {
 }
 
 // ReadDetail reads what AppendDetail wrote, for an Awaited whose effect is set.
-func (a *Awaited) ReadDetail(r *codec.Reader, time int64) {
+func (a *Awaited) ReadDetail(r *codec.Reader, time int64, cuts *codec.Texts) {
 	if a.Effect == Cuts {
-		a.Cut = Cut(r.Bytes())
+		a.Cut = Cut(cuts.Of(r.Bytes()))
 	} else if a.Dropped() {
 		a.Stamp = time - r.Int()
 	}
@@ -167,13 +167,21 @@ func (e *Edit) readLists(r *codec.Reader, flags uint64) {
 	}
 }
 
-// SkipExtras returns what AppendExtras wrote.
+// SkipExtras returns what AppendExtras wrote. It passes over terms and sums without making or checking them.
 func SkipExtras(r *codec.Reader) []byte {
-	rest := r.Rest()
-	if len(rest) > 0 && rest[0]&^(editTombstone|editContested) == 0 {
-		return r.Take(1)
+	rest, start := r.Rest(), *r
+	flags := r.Uint()
+	if flags&^(editTombstone|editContested|editVersionless|editTerms|editSums) != 0 {
+		*r = start
+		new(Edit).ReadExtras(r)
+		flags = 0
 	}
-	new(Edit).ReadExtras(r)
+	if flags&editTerms != 0 {
+		r.Bytes()
+	}
+	if flags&editSums != 0 {
+		skipCounts(r)
+	}
 	return rest[:len(rest)-len(r.Rest())]
 }
 
@@ -196,7 +204,7 @@ func (e *Edit) read(r *codec.Reader, time int64, keys *codec.Texts) {
 	e.Awaits = slices.Grow(e.Awaits, n)
 	for i := range n {
 		a := Awaited{Dot: ReadDot(r), Effect: Effect(r.Narrow(1))}
-		if a.ReadDetail(r, time); a.Effect > DropsTombstone || i > 0 && !e.Awaits[i-1].Dot.before(a.Dot) {
+		if a.ReadDetail(r, time, keys); a.Effect > DropsTombstone || i > 0 && !e.Awaits[i-1].Dot.before(a.Dot) {
 			r.Fail()
 		}
 		e.Awaits = append(e.Awaits, a)

@@ -89,6 +89,20 @@ func FuzzAnswer(f *testing.F) {
 	})
 }
 
+func FuzzSkipExtras(f *testing.F) {
+	own := causal.Counts{{Path: "/km", Amount: causal.Amount{Low: -3, Wraps: 1}, Time: 7, Author: "crew"}, {Path: "/kn"}}
+	for _, e := range []causal.Edit{{}, {Versionless: true, Sums: own, Terms: []byte("terms")}, {Offsets: someCounts}} {
+		f.Add(append(e.AppendExtras(nil), "and a key"...))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		reading, skipping := codec.NewReader(data), codec.NewReader(data)
+		skipped := causal.SkipExtras(skipping)
+		if new(causal.Edit).ReadExtras(reading); !reading.Failed() && len(skipped) != len(data)-len(reading.Rest()) {
+			t.Fatalf("it skips %d bytes of %x, and reads all but %d", len(skipped), data, len(reading.Rest()))
+		}
+	})
+}
+
 // Whatever batch parses must leave a record that parses, since a depot cannot refuse another's edit.
 func FuzzBatch(f *testing.F) {
 	edit := causal.Edit{

@@ -10,7 +10,12 @@ const textsBytes = 1 << 10
 type Texts struct{ chunk strings.Builder }
 
 // Of returns b as a string.
-func (t *Texts) Of(b []byte) string { return t.Join("", b) }
+func (t *Texts) Of(b []byte) string {
+	if len(b) <= 1 { // for which Go allocates nothing
+		return string(b)
+	}
+	return t.Join("", b)
+}
 
 // Join returns head followed by b.
 func (t *Texts) Join(head string, b []byte) string {

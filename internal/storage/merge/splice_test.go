@@ -116,9 +116,13 @@ func TestSplicingDeclinesWhatItCannotDoExactly(t *testing.T) {
 }
 
 func FuzzSplicing(f *testing.F) {
-	for n := range 12 {
-		f.Add(anyChange.Example(n), anyChange.Example(n+12), anyChange.Example(n+24), n%2 == 0)
+	usual := func(counter uint64) []byte {
+		c := overwrite(counter)
+		c.Bans, c.Cuts = nil, []causal.VersionCut{{Dot: causal.Dot{Origin: 1, Counter: 2}, Cut: "\x06"}}
+		return c.Append(nil)
 	}
+	f.Add(usual(2), usual(4), usual(5), true)
+	f.Add(usual(3), usual(4), anyChange.Example(1), false)
 	f.Fuzz(func(t *testing.T, first, second, third []byte, whole bool) {
 		wantSpliceToAgree(t, operator, [][]byte{first}, whole)
 		wantSpliceToAgree(t, operator, [][]byte{first, second}, whole)
