@@ -189,7 +189,24 @@ func (m *merge) start(from []byte, memtables []*memView, tables []virtualTable) 
 		}
 	}
 	m.build()
-	m.seek(from)
+	var watch coldWatch
+	for h := m.top(); h != nil && bytes.Compare(h.key, from) < 0; h = m.top() {
+		_, ofTable := h.source.(*tableSource)
+		watch.begin()
+		if m.moved(h.source.seek(from)); ofTable && watch.firstCold() {
+			m.readAheadAt(from)
+		}
+	}
+}
+
+// readAheadAt asks for the block that has a key, in each table that has yet to be moved there.
+func (m *merge) readAheadAt(key []byte) {
+	for i := range m.heads {
+		h := &m.heads[i]
+		if s, ofTable := h.source.(*tableSource); ofTable && !h.placed && bytes.Compare(h.key, key) < 0 {
+			s.table.file.ReadAheadAt(key)
+		}
+	}
 }
 
 // close ends the merge, and lets others use its buffers.

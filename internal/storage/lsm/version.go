@@ -150,14 +150,26 @@ func (v *version) find(key []byte, s *stack, cursor *sstable.Cursor, known *dama
 		tables[i].file.Prefetch(hash)
 	}
 	lastCut := lastCutAt(key, v.cuts)
+	mayHold := func(p *virtualTable) bool { return p.file.MayHold(hash) && p.holds(key) && p.file.id > lastCut }
+	var watch coldWatch
 	for i := len(tables) - 1; i >= 0 && !s.whole; i-- {
-		if p := &tables[i]; p.file.MayHold(hash) && p.holds(key) && p.file.id > lastCut {
-			cursor.Lost = known.lost[p.file.id]
-			e, err := cursor.Find(p.file.Table, key)
-			if err != nil {
-				return v.tree.holeFrom(p.file, err)
-			} else if e != nil {
-				s.pushStored(v.tree, p.file, cursor)
+		p := &tables[i]
+		if !mayHold(p) {
+			continue
+		}
+		watch.begin()
+		cursor.Lost = known.lost[p.file.id]
+		e, err := cursor.Find(p.file.Table, key)
+		if err != nil {
+			return v.tree.holeFrom(p.file, err)
+		} else if e != nil {
+			s.pushStored(v.tree, p.file, cursor)
+		}
+		if !s.whole && watch.firstCold() {
+			for older := range i {
+				if mayHold(&tables[older]) {
+					tables[older].file.ReadAheadAt(key)
+				}
 			}
 		}
 	}

@@ -118,6 +118,15 @@ func (t *Table) ReadAhead(offset, length int64) {
 	}
 }
 
+// ReadAheadAt is ReadAhead for the block that would have a key.
+func (t *Table) ReadAheadAt(key []byte) {
+	var e entries
+	if t.index.seek(&e, key) {
+		x := parseExtent(e.Value)
+		t.ReadAhead(x.offset, x.length)
+	}
+}
+
 func (t *Table) damagedAt(offset int64) error {
 	return fmt.Errorf("%s at byte %d: %w", t.path, offset, disk.ErrDamaged)
 }
