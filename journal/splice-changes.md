@@ -18,6 +18,11 @@ It is a second statement of the merge, which we accept since it must give the ve
 
 Splicing allocates nothing. Reads and scans fold through it too.
 
+## What went wrong
+
+The first version gave a wrong answer, and it reached the main branch. Its reader marks a failure by moving its end, and the last check compared with the old end. So a number of nine bytes, which it means to decline, lost its top byte: a counter at 2^55 or more read low.
+A race test and an edges' story showed it within minutes. The property test had drawn only small amounts, the one large example took ten bytes, and the fuzzer had not yet been run. With small seeds it finds the fault in a second. Every field is now tested at every length.
+
 ## Not built
 
 | | why |

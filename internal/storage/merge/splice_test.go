@@ -115,6 +115,22 @@ func TestSplicingDeclinesWhatItCannotDoExactly(t *testing.T) {
 	}
 }
 
+func TestSplicingAgreesOnNumbersOfEveryLength(t *testing.T) {
+	for field := range 8 {
+		for bits := range 64 {
+			var n [8]int64
+			n[field] = 1<<bits | 1<<bits>>1
+			dot, gone := causal.Dot{Origin: 2, Counter: uint64(n[0]) + 1}, causal.Dot{Origin: 1, Counter: uint64(n[1]) + 1}
+			c := causal.Change{Adds: []causal.Version{{Dot: dot, Time: n[2], Value: []byte("value")}}}
+			c.Gone, c.Floor = []causal.Dropped{{Dot: gone, Stamp: n[3]}}, n[4]
+			if field > 4 { // so that each number is last in some change
+				c.Offsets = causal.Counts{{Path: "/n", Dot: dot, Time: n[5], Amount: causal.Amount{Wraps: n[6], Low: -n[7]}}}
+			}
+			wantSpliceToAgree(t, Operator{Stable: func(causal.Dot) bool { return false }, GoneMax: 2}, [][]byte{c.Append(nil)}, false)
+		}
+	}
+}
+
 func FuzzSplicing(f *testing.F) {
 	usual := func(counter uint64) []byte {
 		c := overwrite(counter)
