@@ -52,6 +52,7 @@ type Status struct {
 	EditsWritten          int64   `json:"edits_written"`
 	EditsDelivered        int64   `json:"edits_delivered"`
 	EditsDuplicate        int64   `json:"edits_duplicate"`
+	EditsDropped          int64   `json:"edits_dropped"`
 	EditsTotal            int64   `json:"edits_total"`
 	PropagationLagSeconds float64 `json:"propagation_lag_seconds"`
 	StreamBytesPerSecond  float64 `json:"stream_bytes_per_second"`

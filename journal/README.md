@@ -66,7 +66,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Make every decision of replication in a pure state machine](protocol-core.md) | 2027-01-05 | In force, but a repair now [takes turns with calls](copy-in-turns.md), and neighbours follow [a plane](two-hops.md) |
+| [Make every decision of replication in a pure state machine](protocol-core.md) | 2027-01-05 | In force, but a repair now [takes turns with calls](copy-in-turns.md), neighbours follow [a plane](two-hops.md), and a link has [one lane](cursors-and-credit.md) |
 | [Keep routes still while edits queue all around](still-routes.md) | 2027-01-05 | In force |
 | [Give each job of a large type a type of its own](small-types.md) | 2027-01-05 | In force, but [an engine and its packages](engine.md) have replaced the parts of `Replica` |
 | [Drop no feature to make the product smaller](where-the-lines-went.md) | 2027-01-05 | In force |
@@ -78,7 +78,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Have eight neighbours, and linger for a frame of 56 edits](linger-and-neighbours.md) | 2027-01-04 | Replaced by [tuning by simulation](tuning-by-simulation.md) |
 | [Choose the neighbours, the linger and the hedge in a model of 600 members](tuning-by-simulation.md) | 2027-01-05 | In force, but [a plane](two-hops.md) has replaced the 16 neighbours and the 800 frames |
 | [Spread edits in two hops, by one route](two-hops.md) | 2027-01-08 | In force |
-| [Take a group's backlog once, and hedge at no silent link](backlogs-once.md) | 2027-01-08 | In force |
+| [Make a link a cursor for each origin, with credit](cursors-and-credit.md) | 2027-01-10 | In force |
+| [Take a group's backlog once, and hedge at no silent link](backlogs-once.md) | 2027-01-08 | In force, but a backlog now comes by [the same cursors](cursors-and-credit.md) |
 | [Restart BBR on a link that keeps no queue](real-packets.md) | 2027-01-08 | In force |
 | [Serve the link with the oldest edits first, and do not take a slow core for a thin line](starved-members.md) | 2027-01-09 | In force |
 | [A member with a full core stops relaying](shed-relaying.md) | 2027-01-04 | Replaced by [the protocol core](protocol-core.md) |
@@ -100,7 +101,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
-| [Catch up from several neighbours at once, with most of the core](catching-up.md) | 2027-01-05 | In force, but a repair now [takes turns with calls](copy-in-turns.md) and [fills the line](copy-at-line-speed.md) |
+| [Catch up from several neighbours at once, with most of the core](catching-up.md) | 2027-01-05 | Replaced by [cursors and credit](cursors-and-credit.md) |
 | [Keep memtables small enough to replay in a few seconds](quick-restart.md) | 2027-01-05 | Replaced by [larger memtables and quicker flushes](cheaper-store.md) |
 | [Repair a long outage by one pass over a snapshot](state-deltas.md) | 2027-01-04 | In force |
 | [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |

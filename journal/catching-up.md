@@ -1,6 +1,6 @@
 # Catch up from several neighbours at once, with most of the core
 
-2027-01-05. In force, but a repair now [takes turns with calls](copy-in-turns.md) and [fills the line](copy-at-line-speed.md).
+2027-01-05. Replaced by [cursors and credit](cursors-and-credit.md).
 
 **The problem.** Among [600 real members](six-hundred-members.md), a depot was level 18 to 34 s after 20 s down, 49 to 63 s after a cut of 92 s, and 172 to 314 s after one of 302 s.
 The targets are 15, 40 and 130 s. While it catches up the others go on making 25,000 edits a second, so the targets need about 85,000 a second. One neighbour sent the whole gap,

@@ -88,8 +88,30 @@ func (c simulateCmd) sheet(r fleet.Result) *report.Sheet {
 		s.Add("offline_edits_everywhere_max", r.Offline.Max.Seconds(), "s")
 		s.Add("still_behind", float64(r.Behind), "members")
 	}
-	if c.Split > 0 {
+	if r.Agreed > 0 {
 		s.Add("rounds_to_agree", r.Agreed.Seconds(), "")
 	}
+	if len(r.Recovery.Seconds) > 0 {
+		describeRecovery(s, r.Recovery)
+	}
 	return s
+}
+
+func describeRecovery(s *report.Sheet, r fleet.Recovery) {
+	if r.Goodput > 0 {
+		s.Add("taken_in_trouble", r.Goodput, "new edits a second, by the mean member")
+		s.Add("twice_in_trouble", 100*r.Twice, "%")
+	}
+	s.Note("owed_at_its_end", "%.0f edits by the median member, and %.0f by the last", r.Owed, r.OwedMax)
+	for i, at := range r.Seconds {
+		if i%4 == 0 {
+			s.Note(fmt.Sprintf("after_%ds", i), "half are %.1f s behind, the last %.1f; %d catching up, %d thin; %d state deltas; %.0f%% twice",
+				at.Half.Seconds(), at.Last.Seconds(), at.CatchingUp, at.Thin, at.Deltas, 100*at.Twice)
+		}
+	}
+	if r.Live {
+		s.Add("live_again_after", r.After.Seconds(), "s")
+	} else {
+		s.Note("live_again_after", "never")
+	}
 }

@@ -21,6 +21,14 @@ func NewBandwidth(perSecond int64) *Bandwidth {
 // Burst returns how many bytes may be sent at once.
 func (b *Bandwidth) Burst() int { return b.limiter.Burst() }
 
+// Reserve is Spend without the wait, which it returns.
+func (b *Bandwidth) Reserve(bytes int) (wait time.Duration) {
+	for now := time.Now(); bytes > 0; bytes -= b.Burst() {
+		wait = b.limiter.ReserveN(now, min(bytes, b.Burst())).DelayFrom(now)
+	}
+	return wait
+}
+
 // Spend waits out some bytes that have been sent. A long wait would look like a dead
 // connection, so it calls keepAlive between its parts.
 func (b *Bandwidth) Spend(ctx context.Context, bytes int, keepAlive func() error) error {

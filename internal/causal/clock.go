@@ -25,6 +25,15 @@ func (c Clock) CoversAll(other Clock) bool {
 	return true
 }
 
+// ClockOf returns the least clock that covers some dots.
+func ClockOf(dots []Dot) Clock {
+	c := make(Clock, len(dots))
+	for _, d := range dots {
+		c.Raise(d)
+	}
+	return c
+}
+
 // Raise makes c cover d.
 func (c Clock) Raise(d Dot) {
 	if !c.Covers(d) {

@@ -66,6 +66,8 @@ func (f *parsedFrame) recycle() {
 type Tally struct {
 	Delivered  int // including those parked earlier
 	Duplicates int
+	// Dropped were neither delivered nor parked: they followed a gap, or there was no room.
+	Dropped int
 	// Oldest is the earliest of their origins' times among those delivered.
 	Oldest int64
 	// Last is the origin's time of the last batch that was given, whatever became of it.
@@ -74,7 +76,7 @@ type Tally struct {
 
 // Deliver applies encoded batches, in order, and keeps their bytes.
 // It never waits for a dependency, since two links could then deadlock: such a
-// batch is parked, or dropped for a later replay to bring again (R3).
+// batch is parked, or dropped and subscribed to again (R3).
 func (eng *Engine) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
 	if err := eng.origins.Check(); err != nil {
 		return Tally{}, err
@@ -147,7 +149,9 @@ func (d *delivery) piece(batches [][]byte) error {
 			if size > sharedBytesMax {
 				a.encoded = bytes.Clone(a.encoded)
 			}
-			eng.parked.park(a, readiness)
+			if !eng.parked.park(a, readiness) {
+				d.Dropped += len(a.Edits)
+			}
 		}
 	}
 	d.unfinished = eng.parked.release(&eng.history, d.deliver)
@@ -165,6 +169,17 @@ func (eng *Engine) Waits() (waits []Wait) {
 	}
 	return waits
 }
+
+// Parked returns the last edit of each origin that has some waiting for a dependency. They need not be sent again.
+func (eng *Engine) Parked() (ends causal.Clock) {
+	if eng.parked.any() {
+		eng.Inspect(func(clock causal.Clock) { ends = eng.parked.ends(eng.origins.With(clock)) })
+	}
+	return ends
+}
+
+// ParkingRoom returns how many bytes of edits may be parked.
+func (eng *Engine) ParkingRoom() int64 { return eng.parked.room }
 
 // A delivery cuts one call's batches into groups. After an error it does nothing.
 type delivery struct {

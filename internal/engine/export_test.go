@@ -17,7 +17,6 @@ const (
 )
 
 func (eng *Engine) ParkedBytes() int64             { return eng.parked.bytes }
-func (eng *Engine) ParkingRoom() int64             { return eng.parked.room }
 func (eng *Engine) BeginEra()                      { eng.writer.beginEra() }
 func (eng *Engine) Slot(key string) *atomic.Uint64 { return eng.touched.slot(key) }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // parking holds, for each origin, a batch that waits for a dependency and the batches that
-// follow it without a gap. A third of a divided replay passes through it, so it keeps only their bytes.
+// follow it without a gap. Much of a catch-up passes through it, so it keeps only their bytes.
 type parking struct {
 	// To change the set of queues, their ends or what they await takes the write lock and mu. Either is enough to read those.
 	mu          sync.Mutex
@@ -54,24 +54,40 @@ func (p *parking) waits(cover causal.Cover) (waits []Wait) {
 	return waits
 }
 
-// park keeps a batch that is not Ready, if it has a place and there is room.
-func (p *parking) park(a *arrival, readiness causal.Readiness) {
+// ends returns the last edit of each queue that follows from a clock, and is waiting for some other origin's.
+func (p *parking) ends(cover causal.Cover) causal.Clock {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ends := make(causal.Clock, len(p.queues))
+	for origin, q := range p.queues {
+		if q.first <= cover.Last(origin)+1 && !cover.Covers(q.awaited) {
+			ends[origin] = q.last
+		}
+	}
+	return ends
+}
+
+// park keeps a batch that is not Ready, if it has a place and there is room. One large batch may overfill that,
+// or it would be sent again and again.
+func (p *parking) park(a *arrival, readiness causal.Readiness) (parked bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	origin := a.First.Origin
 	q := p.queues[origin]
 	if q == nil || q.last+1 != a.First.Counter {
 		if readiness != causal.Dependent {
-			return
+			return false
 		} else if q != nil {
 			p.drop(origin, len(q.batches)) // overtaken by another path, or cut off from it
 		}
 		q = &queue{first: a.First.Counter}
 	}
-	if size := parkedSize(a.encoded); p.bytes+size <= p.room {
+	size := parkedSize(a.encoded)
+	if parked = p.bytes+size <= p.room || size > p.room/2 && p.bytes <= p.room; parked {
 		q.batches, q.last = append(q.batches, a.encoded), a.Last().Counter
 		p.queues[origin], p.bytes = q, p.bytes+size
 	}
+	return parked
 }
 
 // releaseBytesMax is as much as a live frame holds. Every save waits while that is applied.

@@ -41,6 +41,7 @@ type Status struct {
 	EditsWritten          uint64  `json:"edits_written"`
 	EditsDelivered        uint64  `json:"edits_delivered"`
 	EditsDuplicate        uint64  `json:"edits_duplicate"`
+	EditsDropped          uint64  `json:"edits_dropped"`
 	UnsentEdits           uint64  `json:"unsent_edits"`
 	UnsentSeconds         float64 `json:"unsent_seconds"`
 	UnsharedEdits         uint64  `json:"unshared_edits"`
@@ -121,7 +122,8 @@ func (n *Node) Status() Status {
 
 		ClockDigest: r.Origins().Digest(clock), GossipRounds: c.Rounds.Load(), EditsTotal: r.Origins().Total(clock),
 		EditsWritten: n.written.Load(), EditsDelivered: c.Delivered.Load(), EditsDuplicate: c.Duplicates.Load(),
-		UnsentEdits: facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
+		EditsDropped: c.Dropped.Load(),
+		UnsentEdits:  facts.Unsent, UnsentSeconds: view.Unsent.Waited.Seconds(), PropagationLagSeconds: view.Lag.Seconds(),
 		UnsharedEdits: current.unshared(facts), StreamBytesPerSecond: view.Arrears.Needs,
 		PeerBytesSent: n.endpoint.Traffic.Sent.Load(), PeerBytesReceived: n.endpoint.Traffic.Received.Load(),
 

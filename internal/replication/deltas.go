@@ -72,7 +72,7 @@ func (h deltaHost) asker(id causal.MemberID) delta.Asker {
 	}
 	return delta.Asker{
 		Has: has, Expired: view.Expired, Removed: g.roster.Removed(id),
-		NoIncoming: heard && p.Phase <= protocol.CatchingUp, Elsewhere: heard && p.DeltaFrom != 0 && p.DeltaFrom != g.self,
+		NoIncoming: heard && p.Phase == protocol.Live, Elsewhere: heard && p.DeltaFrom != 0 && p.DeltaFrom != g.self,
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/delta"
 	"depotledger.example/depot/internal/replication/fork"
+	"depotledger.example/depot/internal/replication/link3"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -66,7 +67,7 @@ type Options struct {
 
 // Counters count what gossip has done. They only rise.
 type Counters struct {
-	Rounds, Delivered, Duplicates, Forks            atomic.Uint64
+	Rounds, Delivered, Duplicates, Dropped, Forks   atomic.Uint64
 	Replays, ReplayEdits, ReplayBytes, LogEditsRead atomic.Uint64
 	delta.Counters
 }
@@ -89,6 +90,7 @@ type Gossip struct {
 	toTell     signal.Nudge // starts a round early
 	bandwidth  *budget.Bandwidth
 	turns      *stream.Turns
+	oldReplays link3.Replays
 	bulkQueue  signal.Mutex  // held by the first of the batches that wait for the line
 	bulk       budget.Window // guarded by mu
 	sender     *delta.Sender
@@ -150,6 +152,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g.sender, g.receiver = delta.NewSender(deltas), delta.NewReceiver(deltas, deltaHost{g})
 	tuning := protocol.DefaultTuning(g.Round, g.Endpoint.Timeout)
 	tuning.FitLog(g.Replica.Options().LogLimit)
+	tuning.FitParking(g.Replica.ParkingRoom())
 	if g.Linger > 0 {
 		if tuning.FixLinger(g.Linger); tuning.LingerMax < g.Linger {
 			g.Logger.Warn("--linger is over a quarter of the gossip interval, and is shortened to that", "linger", tuning.LingerMax)
@@ -197,18 +200,17 @@ func (g *Gossip) step(e protocol.Event) { g.change(func() { g.core.Step(time.Now
 func (g *Gossip) change(alter func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	before := g.core.Phase()
+	before, wasCatchingUp := g.core.Phase(), g.core.CatchingUp()
 	alter()
 	for g.carryOut(g.core.Ready()); g.reviewNodeState(); {
 		g.core.Step(time.Now(), g.nodeState)
 		g.carryOut(g.core.Ready())
 	}
 	if phase := g.core.Phase(); phase != before {
-		level := slog.LevelDebug
-		if before == protocol.CatchingUp || phase == protocol.CatchingUp {
-			level = slog.LevelInfo
-		}
-		g.Logger.Log(g.ctx, level, "the phase has changed", "from", before, "to", phase)
+		g.Logger.Debug("the phase has changed", "from", before, "to", phase)
+	}
+	if catchingUp := g.core.CatchingUp(); catchingUp != wasCatchingUp {
+		g.Logger.Debug("catching up from logs", "now", catchingUp)
 	}
 }
 
@@ -247,6 +249,7 @@ func (g *Gossip) deliver(batches [][]byte) (replica.Tally, error) {
 	tally, err := g.Replica.Deliver(g.ctx, batches)
 	g.Counters.Delivered.Add(uint64(tally.Delivered))
 	g.Counters.Duplicates.Add(uint64(tally.Duplicates))
+	g.Counters.Dropped.Add(uint64(tally.Dropped))
 	return tally, err
 }
 

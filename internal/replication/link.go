@@ -11,9 +11,11 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
+	"depotledger.example/depot/internal/replication/link3"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
@@ -26,12 +28,15 @@ var errReplaced = errors.New("a newer link has taken its place")
 // That goes by bytes since time would count other programs' turns too. A frame costs as much as frameWork more.
 const turnBytes, frameWork = 8 << 10, 256
 
-// A link is a lasting connection to a peer. One goroutine reads it, one writes its messages
-// and its live lane, and a third serves its catch-up lane while the peer subscribes to that.
+// A link is a lasting connection to a peer. One goroutine reads it, and one writes it.
 type link struct {
 	g      *Gossip
 	conn   *transport.Conn
 	toSend signal.Nudge
+	// turn is held to write to the connection.
+	turn signal.Mutex
+	// old is nil unless the link is of number 3.
+	old *link3.Translator
 	// address is where the peer said it can be called, if it made this call.
 	address string
 	// introduced is what the peer said as the link began.
@@ -42,14 +47,13 @@ type link struct {
 	dictionaries dictionaryTalk
 	// floor is the peer's, as it last said. Gossip.mu guards it.
 	floor causal.Clock
-	// sent is the log position up to which the live lane has written to the connection.
+	// sent is the log position up to which own edits have been written to the connection.
 	sent atomic.Uint64
 
 	// The reader's.
-	clocks        abridge.Abridger
-	live, catchUp frame.Decoder
-	catchUpID     uint64
-	reached       int64 // its place in the lineup
+	clocks  abridge.Abridger
+	decoder frame.Decoder
+	reached int64 // its place in the lineup
 }
 
 // runLink carries a link until it fails. It calls opened once the link is up.
@@ -83,7 +87,11 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, intr
 		return wire.RefusedStale.Send(conn)
 	}
 	clock := g.Replica.SyncedClock(g.ctx, false)
-	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), address: address, introduced: peer}
+	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), turn: signal.NewMutex(), address: address, introduced: peer}
+	if conn.Link == format.Previous {
+		l.old = l.newTranslator()
+		defer l.old.Close()
+	}
 	if !l.open(dialed, clock) {
 		return wire.RefusedBusy
 	}
@@ -158,16 +166,16 @@ func (l *link) read() error {
 		case kind == wire.KindHeads:
 			err = l.g.guard.Hear(l.conn.Peer, payload)
 		case kind == wire.KindEdits:
-			err = l.hearLive(payload)
+			err = l.hearEdits(l.decoder.Batches, payload)
 			l.conn.Recycle(payload)
-		case kind == wire.KindCatchUp || kind == wire.KindSpool || kind == wire.KindEnd:
-			err = l.hearCatchUp(kind, payload)
 		case kind == wire.KindSightings:
 			err = l.hearSightings(payload)
 		case kind == wire.KindRevoked:
 			err = l.hearRevoked(payload)
 		case kind == wire.KindHolds || kind == wire.KindHeld:
 			err = l.hearAck(kind, payload)
+		case l.old != nil:
+			err = l.hearOld(kind, payload)
 		default:
 			err = wire.Unexpected(kind)
 		}
@@ -194,7 +202,11 @@ func (l *link) hearNotice(notice byte, body []byte) error {
 }
 
 func (l *link) hearMessage(payload []byte) error {
-	m, err := protocol.ParseMessage(payload, &l.clocks)
+	parse := protocol.ParseMessage
+	if l.old != nil {
+		parse = l.old.ParseMessage
+	}
+	m, err := parse(payload, &l.clocks)
 	if err != nil {
 		return err
 	}
@@ -210,60 +222,46 @@ func (l *link) hearMessage(payload []byte) error {
 	})
 }
 
-func (l *link) hearLive(payload []byte) error {
-	batches, err := l.live.Batches(payload)
+// hearEdits gives a frame to the spool if there is one, and else to the replica.
+func (l *link) hearEdits(decode func([]byte) ([][]byte, error), payload []byte) error {
+	g := l.g
+	batches, err := decode(payload)
 	if err != nil {
 		return err
 	}
-	tally, err := l.deliver(batches)
-	l.g.beat.count(tally.Delivered)
-	if lag := time.Now().UnixMilli() - tally.Oldest; tally.Delivered > 0 && lag > l.g.lag.Load() {
-		l.g.lag.Store(lag)
-	}
-	return errors.Join(err, l.step(protocol.Applied{Peer: l.conn.Peer, Batches: len(batches), Edits: tally.Delivered + tally.Duplicates, Bytes: len(payload)}))
-}
-
-func (l *link) hearCatchUp(kind byte, payload []byte) error {
-	g, r := l.g, codec.NewReader(payload)
-	id := r.Uint()
-	if kind == wire.KindEnd {
-		return errors.Join(l.step(protocol.StreamEnded{Peer: l.conn.Peer, ID: id, Refused: r.Bool()}), r.Done())
-	}
-	if id != l.catchUpID {
-		l.catchUp, l.catchUpID = frame.Decoder{}, id
-	}
-	batches, err := l.catchUp.Batches(r.Rest())
-	if err != nil {
-		return err
-	}
-	applied := protocol.Applied{Peer: l.conn.Peer, ID: id, Bytes: len(payload)}
+	applied := protocol.Applied{Peer: l.conn.Peer, Batches: len(batches), Bytes: len(payload)}
 	for _, b := range batches {
-		_, edits, err := causal.BatchSpan(b)
-		if err != nil {
-			return err
+		applied.Cost += len(b) + protocol.BatchOverhead
+	}
+	g.mu.Lock()
+	refused, catchingUp := g.core.Refused(), g.core.CatchingUp()
+	g.mu.Unlock()
+	var spooled bool
+	if applied.Edits, spooled = g.receiver.Spool(batches); !spooled && !refused {
+		var tally replica.Tally
+		tally, err = l.deliver(batches)
+		applied.Edits, applied.Duplicates, applied.Dropped = tally.Delivered+tally.Duplicates, tally.Duplicates, tally.Dropped > 0
+		if g.beat.count(tally.Delivered); catchingUp {
+			g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
 		}
-		applied.Edits += edits
+		if lag := time.Now().UnixMilli() - tally.Oldest; tally.Delivered > 0 && !catchingUp && lag > g.lag.Load() {
+			g.lag.Store(lag)
+		}
 	}
-	g.Counters.ReplayBytes.Add(uint64(len(payload)))
-	if kind == wire.KindSpool {
-		g.receiver.Spool(batches)
-		return l.step(applied)
+	if catchingUp || spooled {
+		g.Counters.ReplayBytes.Add(uint64(len(payload)))
 	}
-	tally, err := l.deliver(batches)
-	g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
 	return errors.Join(err, l.step(applied))
 }
 
-// deliver fails only for a malformed batch, or one of another branch. On any other error the edits are dropped, and a repair brings them again.
+// deliver fails only for a malformed batch, or one of another branch. On any other error the edits are dropped, and are
+// subscribed to again.
 func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
 	g := l.g
-	g.mu.Lock()
-	refused := g.core.Refused()
-	if g.mu.Unlock(); refused {
-		return replica.Tally{}, nil
-	}
 	tally, err := g.deliver(batches)
-	l.reached = cmp.Or(tally.Last, l.reached)
+	if l.reached = cmp.Or(tally.Last, l.reached); err != nil {
+		tally.Dropped++
+	}
 	if errors.Is(err, codec.ErrMalformed) {
 		return tally, err
 	} else if forked, ok := errors.AsType[replica.ForkError](err); ok {

@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/wire"
 )
 
@@ -25,9 +26,9 @@ func (w *writer) queueRevoked(now time.Time) {
 	w.revokedAt = now
 	g, members, untold := w.g, w.g.Replica.Roster(), w.untoldRevoked
 	g.mu.Lock()
-	paused := g.core.Phase().Paused() || g.core.Peer(w.conn.Peer).Phase.Paused()
+	paused := g.core.Phase() != protocol.Live || g.core.CatchingUp() || g.core.Peer(w.conn.Peer).Phase != protocol.Live
 	g.mu.Unlock()
-	if behind := paused || w.replaying(); behind || members != w.reviewed {
+	if behind := paused || w.toldOwes; behind || members != w.reviewed {
 		for _, id := range members.Revocations() {
 			if behind || !w.reviewed.Revoked(id) {
 				untold[id] = true
@@ -45,16 +46,6 @@ func (w *writer) queueRevoked(now time.Time) {
 	}
 	if payload != nil {
 		w.conn.Queue(wire.KindRevoked, payload)
-	}
-}
-
-// replaying reports whether the catch-up lane is in use.
-func (w *writer) replaying() bool {
-	select {
-	case <-w.served:
-		return false
-	default:
-		return true
 	}
 }
 

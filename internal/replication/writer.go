@@ -5,9 +5,9 @@ import (
 	"runtime"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/abridge"
-	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -23,12 +23,12 @@ const turnLooks = 20
 // A writer is the sending half of a link.
 type writer struct {
 	*link
-	// turn is held to use the connection.
-	turn signal.Mutex
 
 	clocks         abridge.Abridger
 	forks          fork.Watch
-	live           *stream.Live
+	lane           *stream.Lane
+	toldOwes       bool
+	pace           *budget.Pace // nil unless it is sending one frame after another
 	toldSightings  map[causal.MemberID]stability.Sighting
 	toldLateness   protocol.Lateness
 	toldFloor      causal.Clock
@@ -38,28 +38,21 @@ type writer struct {
 	untoldRevoked  map[string]bool
 	reviewed       *roster.Roster // for its revocations
 	revokedAt      time.Time      // when those were last reviewed
-	liveTurn       *stream.Turn
 	frame          []byte
 	linger         time.Duration
 	sentAt, pingAt time.Time
-
-	catchUp *stream.CatchUp
-	cancel  context.CancelFunc
-	served  chan struct{} // closed when the catch-up lane is free
 }
 
 // write sends messages and edits as they come. An idle link sends at once, and a busy one after each linger.
 func (l *link) write(ctx context.Context) error {
-	w := &writer{link: l, turn: signal.NewMutex(), liveTurn: l.g.turns.For(l.conn.Peer), sentAt: time.Now(), cancel: func() {}, served: make(chan struct{})}
-	w.live = stream.NewLive(l.g.Replica, w.liveTurn)
+	w := &writer{link: l, sentAt: time.Now()}
+	w.lane = stream.NewLane(stream.Options{
+		Replica: l.g.Replica, Turn: l.g.turns.For(l.conn.Peer),
+		Bandwidth: l.g.bandwidth, Read: &l.g.Counters.LogEditsRead,
+	})
 	w.toldRevoked, w.toldSightings = map[string]bool{}, map[causal.MemberID]stability.Sighting{}
 	w.untoldRevoked, w.reviewed = map[string]bool{}, l.g.Replica.Roster()
-	close(w.served)
-	defer func() {
-		l.conn.Close()
-		w.cancel()
-		<-w.served
-	}()
+	defer l.conn.Close()
 	timer := time.NewTimer(l.g.Round)
 	defer timer.Stop()
 	for log := l.g.Replica.Log(); ctx.Err() == nil; {
@@ -68,8 +61,10 @@ func (l *link) write(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if progress.More {
+			w.giveWay(progress.Replayed)
 			continue
 		}
+		w.pace = nil
 		var lingersUntil time.Time
 		if now := time.Now(); busy { // all links' lingers end together, so that the process wakes once for all
 			lingersUntil = now.Add(w.linger - now.Sub(l.g.began)%w.linger)
@@ -80,6 +75,9 @@ func (l *link) write(ctx context.Context) error {
 		pause := time.Until(w.pingAt)
 		if progress.AwaitsTurn {
 			pause = min(pause, l.g.Round/turnLooks)
+		}
+		if !progress.ResumesAt.IsZero() {
+			pause = min(pause, time.Until(progress.ResumesAt))
 		}
 		if pause > 0 { // see package signal
 			timer.Reset(pause)
@@ -99,21 +97,35 @@ func (l *link) write(ctx context.Context) error {
 	return nil
 }
 
+// giveWay is called between the frames of a link that is behind. A replay takes its turns with long calls. Other
+// edits take theirs with the links that bring them, since relaying fewer than come would help nobody.
+func (w *writer) giveWay(replay bool) {
+	if scheduler := w.g.Budget.Scheduler(); w.pace == nil && replay {
+		w.pace = new(scheduler.Copy())
+	} else if w.pace == nil {
+		w.pace = new(scheduler.Link())
+	}
+	w.pace.Yield()
+}
+
 // send sends what the peer is owed, or a ping if one is due. It reports whether there was any work.
 func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err error) {
 	out, err := w.take()
 	if err != nil {
 		return false, p, err
 	}
-	w.serve(ctx, out)
-	w.linger, w.live.Thin = w.g.beat.stretch(out.Linger), out.Message.Thin
+	if w.old != nil {
+		w.old.Translate(ctx, &out)
+	}
+	w.linger = w.g.beat.stretch(out.Linger)
 	question, answer := w.acks.take() // before the edits, so that a question follows its own
+	w.lane.Obey(&out)
+	w.frame, p = w.lane.Next(w.frame[:0])
 	m := &out.Message
-	m.Gap = w.live.Subscribe(out.Live, out.Paused) || m.Gap
-	w.frame, p = w.live.Next(w.frame[:0])
-	m.Gap = m.Gap || p.Gap
+	out.Send = out.Send || p.Owes != w.toldOwes || len(p.Short) > 0
+	m.Owes, m.Short, w.toldOwes = p.Owes, p.Short, p.Owes
 
-	sends := out.Send || m.Gap || len(w.frame) > 0 || question.Counter+answer.Counter > 0
+	sends := out.Send || len(w.frame) > 0 || question.Counter+answer.Counter > 0
 	if now := time.Now(); sends || now.Sub(w.sentAt) >= out.Heartbeat {
 		w.turn.Lock()
 		w.queueTime()
@@ -125,11 +137,13 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 			}
 			w.queueSightings()
 		}
-		if out.Send || m.Gap {
+		if out.Send && w.old != nil {
+			w.conn.Queue(wire.KindMessage, w.old.AppendMessage(nil, m, &w.clocks))
+		} else if out.Send {
 			w.conn.Queue(wire.KindMessage, m.Append(nil, &w.clocks))
 		}
 		if len(w.frame) > 0 {
-			w.conn.Queue(wire.KindEdits, w.live.Pieces(w.frame)...)
+			w.conn.Queue(wire.KindEdits, w.lane.Pieces(w.frame)...)
 		} else if !sends {
 			w.conn.Queue(wire.KindPing, nil)
 		}
@@ -138,13 +152,11 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 		w.queueDictionaries()
 		w.queueAck(wire.KindHolds, ack{Dot: question})
 		w.queueAck(wire.KindHeld, answer)
-		w.sentAt, err = now, w.conn.Flush()
+		w.sentAt, err = now, w.flush()
 		w.turn.Unlock()
-		w.liveTurn.Sent(err)
+		w.lane.Turn.Sent(err)
 	}
-	if !p.AwaitsTurn {
-		w.sent.Store(w.live.Passed())
-	}
+	w.sent.Store(w.lane.Passed())
 	if w.pingAt = w.sentAt.Add(out.Heartbeat); cap(w.frame) > 2*stream.FrameBytes {
 		w.frame = nil
 	}
@@ -164,51 +176,15 @@ func (w *writer) take() (protocol.Outbound, error) {
 	if g.links[w.conn.Peer] != w.link {
 		return protocol.Outbound{}, errReplaced
 	}
+	g.core.NoteOwes(w.conn.Peer, w.toldOwes)
 	return g.core.Take(time.Now(), w.conn.Peer), nil
 }
 
-// serve starts, credits or cancels the peer's subscription in the catch-up lane.
-func (w *writer) serve(ctx context.Context, out protocol.Outbound) {
-	if s := out.Serve; s != nil {
-		w.cancel()
-		ctx, w.cancel = context.WithCancel(ctx)
-		catchUp, free, served := w.newCatchUp(s, out.Urgent), w.served, make(chan struct{})
-		w.catchUp, w.served = catchUp, served
-		go func() {
-			defer close(served)
-			<-free
-			refused := out.Refused || catchUp.Serve(ctx) != nil && ctx.Err() == nil
-			_ = w.step(protocol.Served{Peer: w.conn.Peer, ID: s.ID})
-			_ = w.sendOf(s.ID, wire.KindEnd, codec.AppendBool(nil, refused)) // the link's other users see an error too
-		}()
+// flush does not count the time that the line takes as work.
+func (w *writer) flush() (err error) {
+	if w.pace == nil {
+		return w.conn.Flush()
 	}
-	if out.Grant.Cancel {
-		w.cancel()
-	} else if w.catchUp != nil {
-		w.catchUp.Grant(out.Grant.Edits)
-	}
-}
-
-func (w *writer) newCatchUp(s *protocol.Subscription, urgent bool) *stream.CatchUp {
-	g, kind := w.g, wire.KindCatchUp
-	if s.Endless() {
-		kind = wire.KindSpool
-	}
-	opts := stream.Options{
-		Replica: g.Replica, Round: g.Round, Bandwidth: g.bandwidth, Turn: g.turns.For(w.conn.Peer), Read: &g.Counters.LogEditsRead,
-		Send: func(frame []byte) error { return w.sendOf(s.ID, kind, frame) },
-		Pace: g.Budget.Scheduler().Copy(),
-	}
-	if urgent {
-		opts.Pace = g.Budget.Scheduler().Link()
-	}
-	return stream.NewCatchUp(s, opts)
-}
-
-// sendOf sends a frame of one subscription in the catch-up lane.
-func (w *writer) sendOf(id uint64, kind byte, payload []byte) error {
-	w.turn.Lock()
-	defer w.turn.Unlock()
-	w.conn.Queue(kind, codec.AppendUint(nil, id), payload)
-	return w.conn.Flush()
+	w.pace.Wait(func() { err = w.conn.Flush() })
+	return err
 }

@@ -74,6 +74,7 @@ func spreading(out sink, s node.Status) {
 	gauge(out, "neighbours", "Links to peers that are up.", s.Neighbours)
 	counter(out, "gossip_rounds_total", "Gossip rounds.", s.GossipRounds)
 	counter(out, "edits_duplicate_total", "Edits received again, and dropped.", s.EditsDuplicate)
+	counter(out, "edits_dropped_total", "Edits that came with no room to wait for what they depend on, and must come again.", s.EditsDropped)
 	gauge(out, "clock_edits", "All the edits that this replica's clock covers.", s.EditsTotal)
 }
 

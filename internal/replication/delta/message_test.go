@@ -33,12 +33,12 @@ func samples() map[byte][]byte {
 	clock, lower, stamp := causal.Clock{1: 200, 2: 3}, causal.Clock{1: 100}, stability.Stamp{Beat: 9, Since: 4}
 	claims := &stability.Claims{Clock: stability.Difference{Gone: lower.Dots(), Changed: clock.Dots()}}
 	n := protocol.Message{
-		Status:  protocol.Status{Phase: protocol.Joining, Ready: true, Busy: true, Load: 40, Serving: 1},
-		Summary: &protocol.Summary{Clock: clock.Dots(), Watermark: lower.Dots(), Reported: 5}, Gap: true,
+		Status:  protocol.Status{Behind: true, Limits: protocol.Limits{Room: 1 << 20, Pace: 2000}, Ready: true, Busy: true, Load: 40, Serving: 1},
+		Summary: &protocol.Summary{Clock: clock.Dots(), Watermark: lower.Dots(), Reported: 5}, Owes: true,
 		Distances: []protocol.Distance{{Member: 4, Hops: 2}}, From: causal.Clock{3: 1}.Dots(),
 		Interests: []protocol.Interest{{Member: 5}, {Member: 6, Edits: true, Reports: true, Has: stamp}},
 		Reports:   []stability.Report{{Member: 7, Stamp: stamp, Claims: claims}, {Member: 8, Stamp: stamp}},
-		Subscribe: &protocol.Subscription{ID: 1, From: lower, Until: clock, Whole: true}, Grant: protocol.Grant{Edits: 300, Cancel: true},
+		Delivered: clock.Dots(), Short: lower.Dots(),
 	}
 	return map[byte][]byte{
 		wire.KindMessage: n.Append(nil, new(abridge.Abridger)),

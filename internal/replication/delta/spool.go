@@ -21,8 +21,10 @@ const (
 	spoolMemory   = 1 << 20
 	// spoolSyncRoundsMax is the slowest sync with which a spool is made.
 	spoolSyncRoundsMax = leaseRounds / 20
-	// drainBatches are delivered at once. They are about a live frame.
-	drainBatches = 256
+	// drainBytes are delivered at once, or less if the log is smaller. They are about a live frame.
+	drainBytes = 32 << 10
+	// drainPatienceRounds is how long a spool waits for an edit that the rest of it depends on.
+	drainPatienceRounds = 3
 )
 
 // A spool holds the edits that follow a sender's snapshot, until the
@@ -48,6 +50,7 @@ func (r *Receiver) startSpool(ctx context.Context, sender causal.MemberID, from 
 	// The spool's syncs are not counted as signs of life, so on such a disk they would be taken for a hang.
 	slowDisk := volume.SlowSyncTime() > spoolSyncRoundsMax*r.Round
 	s := &spool{limit: limit * 2 / 3, began: time.Now(), turn: signal.NewMutex(), has: from.Clone()}
+	s.has.Join(r.Replica.Clock())
 	if s.ctx, s.stop = context.WithCancel(ctx); limit < wal.LimitMin || slowDisk || volume.RemoveAll(dir) != nil {
 		return s
 	}
@@ -69,23 +72,29 @@ func (s *spool) clock() causal.Clock {
 	return s.has.Clone()
 }
 
-// Spool takes batches that were subscribed to for the spool, if there still is one.
-func (r *Receiver) Spool(batches [][]byte) {
-	if s := r.spool.Load(); s != nil && !s.append(batches) && r.spool.CompareAndSwap(s, nil) {
+// Spool takes batches if there is a spool, and counts their edits.
+func (r *Receiver) Spool(batches [][]byte) (edits int, taken bool) {
+	s := r.spool.Load()
+	if s == nil {
+		return 0, false
+	}
+	edits, more := s.append(batches)
+	if !more && r.spool.CompareAndSwap(s, nil) {
 		r.host.Step(protocol.Spooling{})
 	}
+	return edits, true
 }
 
-// append reports whether the spool can take more.
-func (s *spool) append(batches [][]byte) bool {
+// append counts the edits, and reports whether the spool can take more.
+func (s *spool) append(batches [][]byte) (all int, more bool) {
 	s.turn.Lock()
 	defer s.turn.Unlock()
 	for _, b := range batches {
 		first, edits, err := causal.BatchSpan(b)
 		if err != nil || s.ctx.Err() != nil || s.log.Size() > s.limit || s.log.Reserve(s.ctx, len(b)) != nil {
-			return false
+			return all, false
 		}
-		if first.Counter == s.has[first.Origin]+1 { // or it is of a subscription that was given up
+		if all += edits; first.Counter == s.has[first.Origin]+1 { // or it is of a subscription that was given up
 			e := wal.Entry{First: first, Edits: edits, Batch: b}
 			s.log.Append(e)
 			s.bytes.Add(int64(len(b)))
@@ -94,48 +103,45 @@ func (s *spool) append(batches [][]byte) bool {
 			s.mu.Unlock()
 		}
 	}
-	return true
+	return all, true
 }
 
 // drain delivers the spool, until it has caught up with what is still arriving. Through a small log that
 // can take longer than the edits took to come. The rest is then left to repair, which asks for another state delta.
+//
+// Its edits came by many links, in no common order. So it is read as a link reads a log: by origin, with credit.
 func (r *Receiver) drain(s *spool, sender causal.MemberID) error {
 	if s.log == nil {
 		return nil
 	}
 	pace, began, done := r.Budget.Scheduler().Link(), time.Now(), uint64(0)
-	logLimit := r.Replica.Options().LogLimit
-	for cursor := s.log.From(1); ; {
-		entries, err := cursor.Next()
-		if err != nil || len(entries) == 0 {
+	logLimit, reader := r.Replica.Options().LogLimit, newSpoolReader(s, r.Replica)
+	for movedAt := began; ; pace.Yield() {
+		batches, more, err := reader.next(int(min(drainBytes, logLimit)))
+		if err != nil {
 			return err
-		}
-		for len(entries) > 0 {
-			some := firstBatches(entries, logLimit)
-			entries = entries[len(some):]
-			tally, err := r.host.Deliver(some)
-			if err != nil {
-				return err
-			}
-			r.Counters.Spooled.Add(uint64(tally.Delivered))
-			if done += uint64(len(some)); s.outlastsDelta(done, time.Since(began), logLimit) {
+		} else if len(batches) == 0 && !more {
+			if len(reader.held) == 0 || r.spool.Load() == nil || time.Since(movedAt) > drainPatienceRounds*r.Round {
+				return nil
+			} else if !signal.Sleep(s.ctx, r.Round/10) {
 				return nil
 			}
-			pace.Yield()
 		}
-		r.shown.Store(&Progress{"replay", sender, cursor.Position() - 1, s.log.Head()})
+		if len(batches) == 0 {
+			continue
+		}
+		tally, err := r.host.Deliver(batches)
+		if err != nil {
+			return err
+		} else if tally.Delivered > 0 {
+			movedAt = time.Now()
+		}
+		r.Counters.Spooled.Add(uint64(tally.Delivered))
+		if done += uint64(len(batches)); s.outlastsDelta(done, time.Since(began), logLimit) {
+			return nil
+		}
+		r.shown.Store(&Progress{"replay", sender, done, s.log.Head()})
 	}
-}
-
-// firstBatches returns as many as are delivered at once. They hold the write lock meanwhile, so they end once they would fill the log.
-func firstBatches(entries []wal.Entry, logLimit int64) [][]byte {
-	entries = entries[:min(len(entries), drainBatches)]
-	batches := make([][]byte, 0, len(entries))
-	for bytes := int64(0); len(batches) < len(entries) && bytes < logLimit; {
-		b := entries[len(batches)].Batch
-		batches, bytes = append(batches, b), bytes+int64(len(b))
-	}
-	return batches
 }
 
 // outlastsDelta reports whether the rest of a spool exceeds the replica's log, and would take longer to

@@ -9,16 +9,16 @@
 //  2. After any Steps, call Ready and do what it says.
 //  3. Whenever a link can be written to, call Take, send its message, and serve its subscriptions.
 //
-// Each link has two lanes. The live lane carries each member's edits from the neighbour
-// that is nearest to it (routes.go, live.go), and for a moment from a second if they
-// stand still (hedge.go). That is only for speed. Neighbours also exchange summaries of
-// their clocks (summary.go), and a member that stays behind subscribes to the gap in the
-// catch-up lane, or asks for a state delta (repair.go). That alone converges. A member on a
-// thin line sends by one link only (outlet.go).
+// A link is a cursor into the sender's log for each origin that its peer subscribes to, with credit (credit.go).
+// Each member's edits come from one source: the neighbour that is nearest to it (routes.go, subscribe.go), and for a
+// moment from a second if they hold others up (hedge.go). Neighbours also exchange summaries of their clocks
+// (summary.go). A member that stays behind moves the cursor to a neighbour that is ahead (moves.go), or asks for a
+// state delta (repair.go). That alone converges. A member on a thin line sends by one link only (outlet.go).
 package protocol
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -33,6 +33,8 @@ type Replica interface {
 	Inspect(look func(causal.Clock))
 	// ClockOf returns the chosen members' part of the current clock.
 	ClockOf(chosen func(causal.MemberID) bool) causal.Clock
+	// Parked returns the last edit of each origin that has some waiting for a dependency (R3).
+	Parked() causal.Clock
 	Watermark() causal.Clock
 	// Records is about how many records it holds.
 	Records() uint64
@@ -65,12 +67,13 @@ type Core struct {
 	status  Status // as the links are told it
 	round   round
 	lookAt  time.Time
-	// crawling says that a large frame is arriving slowly. It may well hold what this member lacks.
-	crawling bool
+	// crawling counts the large frames that are arriving slowly. They may well hold what this member lacks.
+	crawling int
 
-	nodeState       NodeState
-	joining, halted bool
-	absence         *absence // nil unless it may lack what it missed in one
+	nodeState NodeState
+	halted    bool
+	standing  standing
+	absence   *absence // nil unless it may lack what it missed in one
 	// deliveredAt is when a majority had sent summaries whose edits have all been delivered, or else the time of the first round.
 	deliveredAt time.Time
 
@@ -80,18 +83,21 @@ type Core struct {
 	load    load
 	outlet  outlet
 	arrears arrears
+	moves   moves
 	repair  repair
 }
 
 // New returns the Core of a member that has just started. Its first event must be Members.
 func New(config Config) *Core {
-	c := &Core{Config: config, rand: rand.New(rand.NewPCG(config.Seed, uint64(config.Self))), joining: true}
+	c := &Core{Config: config, rand: rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))}
+	c.standing.joining, c.moves = true, moves{c: c, active: map[causal.MemberID]move{}}
 	c.routes = NewRoutes(c.Self, c.routeChanged)
 	c.dialer, c.load, c.outlet = dialer{c: c}, load{c: c}, outlet{c: c}
 	c.arrears = arrears{c: c}
 	c.heavy = heavyStreams{c: c, until: map[causal.MemberID]time.Time{}}
-	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}}
-	c.repair = repair{c: c, overdue: causal.Clock{}, records: map[causal.MemberID]*record{}, delta: delta{staged: config.HasIncoming}}
+	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}, allowance: float64(c.HedgeBurst)}
+	c.repair = repair{c: c, stranded: causal.Clock{}, long: causal.Clock{}, records: map[causal.MemberID]*record{}}
+	c.repair.delta.staged = config.HasIncoming
 	return c
 }
 
@@ -115,14 +121,6 @@ func (c *Core) Step(now time.Time, event Event) {
 	case Received:
 		if l := c.link(e.Peer); l != nil {
 			c.receive(l, &e.Message)
-		}
-	case StreamEnded:
-		if l := c.link(e.Peer); l != nil && l.intake != nil && l.intake.ID == e.ID {
-			c.repair.ended(l, e.Refused)
-		}
-	case Served:
-		if l := c.link(e.Peer); l != nil && l.serving == e.ID {
-			l.serving = 0
 		}
 	case Halt:
 		c.halted = true
@@ -155,9 +153,16 @@ func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 	c.now = now
 	l := c.link(peer)
 	c.takeRoutes(l, &l.owed.Message)
+	c.takeAcks(l, &l.owed.Message)
 	out := l.owed
 	l.owed, l.woken = Outbound{}, false
 	m := &out.Message
+	for member, has := range out.Cursors {
+		if has == nil {
+			m.Ended = append(m.Ended, member)
+		}
+	}
+	slices.Sort(m.Ended)
 	m.Status, m.SentAt = c.statusFor(l), now.Sub(l.opened)
 	m.Received, m.Starved = l.flow.Received-l.flow.told, l.flow.starved
 	c.takeReports(l, m)
@@ -167,7 +172,7 @@ func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 		m.Received = 0 // the writer may send it all the same, to tell of a gap
 	}
 	l.statusTold = m.Status
-	out.Paused = l.status.Phase.Paused() || c.refuses(peer)
+	out.Paused, out.Limits, out.Old = c.pauses(l), l.status.Limits, c.round.before
 	out.Heartbeat, out.Linger = c.heartbeat(c.status), c.lingerTo(l)
 	return out
 }
@@ -187,24 +192,28 @@ func (c *Core) tick(e Tick) {
 			l.silence = 0 // its own bytes fill the line, and any other way would begin that frame again
 		}
 	}
-	c.crawling = len(e.Crawling) > 0
+	c.crawling = len(e.Crawling)
 	c.hedges.tick(e.Blocked)
-	c.repair.paceBacklogs()
 	if c.now.Before(c.lookAt) {
 		return
 	}
 	c.lookAt = c.now.Add(c.Round / looksPerRound)
 	c.load.judge()
+	c.countBehind()
 	if e.Traffic != nil {
 		c.outlet.look(e.Traffic)
 	}
 	for _, l := range c.links {
 		c.judgeLink(l)
+		c.reviewBacklog(l)
+		if len(l.leaving) > 0 && !c.worthAwaiting(l) {
+			c.release(l, slices.Collect(maps.Keys(l.leaving)))
+		}
 	}
 	c.hedges.expire()
-	c.repair.watch()
 	c.dialer.look()
 	c.judgeJoining()
+	c.judgeCaughtUp()
 }
 
 func (c *Core) setMembers(ids Members) {
@@ -214,7 +223,7 @@ func (c *Core) setMembers(ids Members) {
 	// A report that came before its author's admission was ignored, so ask again.
 	for _, id := range ids {
 		if c.Tracker.Stamp(id).Beat == 0 {
-			c.resubscribe(id)
+			c.askForReport(id)
 		}
 	}
 }

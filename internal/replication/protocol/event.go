@@ -41,22 +41,10 @@ type (
 	// Applied is a frame of edits from a peer, once the replica or the spool has had them.
 	Applied struct {
 		Peer causal.MemberID
-		// ID names its subscription in the catch-up lane, and is zero for the live lane.
-		ID                    uint64
-		Batches, Edits, Bytes int
-	}
-
-	// StreamEnded is a peer's word that it has sent all it will of a catch-up subscription.
-	StreamEnded struct {
-		Peer    causal.MemberID
-		ID      uint64
-		Refused bool
-	}
-
-	// Served says that this member has ended a peer's catch-up subscription.
-	Served struct {
-		Peer causal.MemberID
-		ID   uint64
+		// Edits counts the Duplicates too. Cost is what the batches took of the link's credit.
+		Batches, Edits, Duplicates, Bytes, Cost int
+		// Dropped says that some were neither delivered nor parked.
+		Dropped bool
 	}
 
 	// Halt says that the disk is full or has failed. A Round can end that.
@@ -130,8 +118,6 @@ func (LinkUp) event()         {}
 func (LinkDown) event()       {}
 func (Received) event()       {}
 func (Applied) event()        {}
-func (StreamEnded) event()    {}
-func (Served) event()         {}
 func (Halt) event()           {}
 func (Tick) event()           {}
 func (Round) event()          {}
@@ -155,7 +141,7 @@ type Ready struct {
 	// Refuse, if not nil, must be persisted: this member needs a full resync (R11).
 	// It holds what the member lacks of a peer's watermark, which may be nothing.
 	Refuse causal.Clock
-	// Replays counts the catch-up subscriptions that were made to close a gap.
+	// Replays counts the times that this member has begun to catch up from logs.
 	Replays int
 }
 
@@ -175,15 +161,15 @@ type Outbound struct {
 	// Heartbeat is the longest that the link may stay silent, and Linger how long it gathers edits when it is busy.
 	Heartbeat, Linger time.Duration
 
-	// Live gives what the peer has of each member that it has just subscribed to in the
-	// live lane, and nil for each that it no longer wants.
-	Live map[causal.MemberID]causal.Clock
-	// Paused says that the live lane must carry nothing.
+	// Cursors gives what the peer has of each member that it has just subscribed to, and nil for each that it no
+	// longer wants. Delivered is what it has acknowledged since.
+	Cursors   map[causal.MemberID]causal.Clock
+	Delivered causal.Clock
+	Limits    Limits
+	// Old is this member's clock of a round or two ago, and must not be changed. A cursor that begins before that is a replay.
+	Old causal.Clock
+	// Survey, unless it is nil, is the peer's first clock. The peer is told of every origin in which the log falls short of that.
+	Survey causal.Clock
+	// Paused says that the link must carry no edits.
 	Paused bool
-
-	// Serve replaces the peer's subscription in the catch-up lane, and Grant is the latest
-	// word on that. It must be ended at once if Refused, and is held to no budget if Urgent.
-	Serve           *Subscription
-	Refused, Urgent bool
-	Grant           Grant
 }

@@ -17,8 +17,10 @@ type heavyStreams struct {
 // endRound judges by what the clock has gained since before.
 func (h *heavyStreams) endRound(before, gained causal.Clock) {
 	c := h.c
+	all := before.Lacks(gained)
 	for origin, counter := range gained {
-		if float64(counter-before[origin]) >= c.NarrowRate*c.Round.Seconds() && c.Phase() == Live {
+		edits := counter - before[origin]
+		if float64(edits) >= c.NarrowRate*c.Round.Seconds() && h.dominates(edits, all) && !c.behind() {
 			h.add(origin.Member())
 		}
 	}
@@ -28,6 +30,12 @@ func (h *heavyStreams) endRound(before, gained causal.Clock) {
 			c.routes.Narrow(member, 1)
 		}
 	}
+}
+
+// dominates reports whether one origin has so many of all edits that relaying it to every neighbour would double what
+// a member sends. A load that is high all over, or a catch-up, thus changes no route.
+func (h *heavyStreams) dominates(edits, all uint64) bool {
+	return edits*uint64(len(h.c.dialer.neighbours)) >= all
 }
 
 func (h *heavyStreams) add(member causal.MemberID) {

@@ -27,6 +27,16 @@ type hedges struct {
 
 	tickedAt, countedAt time.Time
 	watching            bool // some link is steady
+
+	// allowance is how many more edits may come twice. It grows with those that come once, so hedges have a fixed share.
+	allowance float64
+}
+
+// count is told of each frame.
+func (h *hedges) count(e Applied) {
+	c := h.c
+	burst := float64(c.HedgeBurst)
+	h.allowance = max(-burst, min(h.allowance+c.HedgeShare*float64(e.Edits-e.Duplicates)-float64(e.Duplicates), burst))
 }
 
 func (h *hedges) tick(blocked []Blocked) {
@@ -47,7 +57,7 @@ func (h *hedges) tick(blocked []Blocked) {
 	}
 	h.withdraw()
 	silentMax := max(2, len(c.links)/3) // with more, the trouble is here
-	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.outlet.thin() || c.Phase().Paused() {
+	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.outlet.thin() || c.behind() || h.allowance < 0 {
 		h.awaited = nil
 		return
 	}
@@ -99,8 +109,7 @@ func (h *hedges) unblock(blocked []Blocked) {
 		since, late := cmp.Or(before[b.For], c.now), b.For.Origin.Member()
 		h.awaited[b.For] = since
 		if c.now.Sub(since) >= h.tolerated(late) && c.now.Sub(h.active[late].since) >= c.BlockedAfter && !done[late] {
-			route, _ := c.routes.To(b.Origin.Member())
-			done[late] = h.add(late, route.Via, nil)
+			done[late] = h.add(late, c.source(b.Origin.Member()), nil)
 		}
 	}
 }
@@ -114,10 +123,10 @@ func (h *hedges) tolerated(member causal.MemberID) time.Duration {
 	return h.c.BlockedAfter
 }
 
-// add hedges a member at a neighbour, unless that is its upstream.
+// add hedges a member at a neighbour, unless that is its source.
 func (h *hedges) add(member, via causal.MemberID, around *link) bool {
 	c := h.c
-	if route, _ := c.routes.To(member); c.link(via) == nil || route.Via == via || c.link(via).status.Spare {
+	if c.link(via) == nil || c.source(member) == via || c.link(via).status.Spare {
 		return false
 	} else if c.link(via).backlog != nil {
 		return false // a member of a returning group would push all of the backlog at once
@@ -126,20 +135,28 @@ func (h *hedges) add(member, via causal.MemberID, around *link) bool {
 		c.routeChanged(member)
 	}
 	h.active[member] = hedge{via, c.now, c.now.Add(c.HedgeFor), around}
+	h.noteRival(member)
 	return true
 }
 
-// expire ends the hedges that have run out. An upstream that its rival has overtaken is
-// told how far this member has got, or it would send it all again.
+func (h *hedges) noteRival(member causal.MemberID) {
+	if source := h.c.link(h.c.source(member)); source != nil && h.active[member].around == nil {
+		source.overtaken = true
+	}
+}
+
+// expire ends the hedges that have run out, or have used up their share.
 func (h *hedges) expire() {
 	c := h.c
+	for _, l := range c.links {
+		l.overtaken = false
+	}
 	for member, hedge := range h.active {
-		route, _ := c.routes.To(member)
-		if c.now.After(hedge.until) {
+		if c.now.After(hedge.until) || h.allowance < 0 {
 			delete(h.active, member)
 			c.routeChanged(member)
-		} else if upstream := c.link(route.Via); upstream != nil && len(upstream.ahead.OfMember(member)) == 0 {
-			upstream.reconsider(member, true)
+		} else {
+			h.noteRival(member)
 		}
 	}
 }

@@ -9,10 +9,10 @@ import (
 	"depotledger.example/depot/internal/replication/stability"
 )
 
-// subscribedAt returns the peers at which the core has subscribed to a member's live edits.
+// subscribedAt returns the peers at which the core has subscribed to a member's edits.
 func (r *rig) subscribedAt(member causal.MemberID) (peers []causal.MemberID) {
 	for _, l := range r.links {
-		if l.subscribed[member] {
+		if l.subscribed[member].edits {
 			peers = append(peers, l.peer)
 		}
 	}
@@ -134,6 +134,25 @@ func TestAMemberWhoseCoresAreFullDoesNotHedge(t *testing.T) {
 	}
 }
 
+func TestHedgesStopOnceTheyHaveHadTheirShareAndWhileTheMemberIsBehind(t *testing.T) {
+	r := relayed(t)
+	hedges := func() bool {
+		r.silence(0)
+		r.silence(3 * r.SilentAfter)
+		return len(r.subscribedAt(origin)) == 2
+	}
+	const excess = 100
+	if r.step(Applied{Peer: far, Edits: r.HedgeBurst + excess, Duplicates: r.HedgeBurst + excess}); hedges() {
+		t.Error("it hedges beyond its share")
+	}
+	if r.step(Applied{Peer: near, Edits: int(excess/r.HedgeShare) + 1}); !hedges() {
+		t.Error("it does not hedge, though enough edits have since come once")
+	}
+	if r.connect(4, Status{}, outage(100_000)); hedges() {
+		t.Error("it hedges while it is behind")
+	}
+}
+
 func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 	const sound, overloaded = 2, 3
 	r := newRig(t)
@@ -155,7 +174,7 @@ func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 
 func TestALinkLingersLongestForALivePeerWhoseEditsQueueForItsCore(t *testing.T) {
 	r := newRig(t)
-	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Thin: true}, {Load: Saturated, Phase: CatchingUp}, {Load: Saturated - 1}} {
+	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Thin: true}, {Load: Saturated, Behind: true}, {Load: Saturated - 1}} {
 		peer := causal.MemberID(2 + i)
 		r.connect(peer, s, nil)
 		if linger := r.Take(r.at, peer).Linger; linger > r.LingerSaturated || (linger > r.LingerMax) != (i == 0) {

@@ -44,12 +44,21 @@ func (c *Core) Lateness() (late Lateness) {
 	overdue := c.arrears.overdue() // edits may wait though the messages that tell of them do not
 	anyLate := overdue >= c.Round
 	for _, l := range c.links {
-		anyLate = anyLate || l.delay.latest >= c.Round || l.lateness != Lateness{}
+		anyLate = anyLate || l.delay.latest >= c.Round || l.lateness != Lateness{} || l.bringsNews()
+	}
+	heardAt := func(l *link) time.Time {
+		if l.bringsNews() && !c.deliveredAt.IsZero() { // a new link says nothing of how late the one before it was
+			return c.deliveredAt
+		}
+		return c.now
 	}
 	for hops := 0; hops < latenessHops && anyLate; hops++ {
-		if at := c.majoritySentAt(hops, func(*link) time.Time { return c.now }); !at.IsZero() {
+		if at := c.majoritySentAt(hops, heardAt); !at.IsZero() {
 			late[hops] = max(c.now.Sub(at), overdue).Truncate(c.Round)
 		}
 	}
 	return late
 }
+
+// bringsNews reports whether this member may lack edits that the peer had when the link began.
+func (l *link) bringsNews() bool { return l.summaries.deliveredAt.IsZero() }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ type link struct {
 	ahead, watermark causal.Clock
 	level            causal.Clock // what a joining member must hold to be level with it
 	missed           causal.Clock // and what a returning one must, which may never have lost every link
-	lag              lag
+	aheadBefore      causal.Clock // ahead at the last round, if that was too much for this member's log
 	lateness         Lateness
 	heardAt          time.Time // its last message
 	summaries        summaries
@@ -35,18 +36,25 @@ type link struct {
 	lateUntil time.Time
 	// heldUpUntil is lateUntil, for a delay that was this link's alone.
 	heldUpUntil time.Time
+	trails      bool // its peer is priced as one that is behind
 	avoided     bool // as a relay, because its peer is overloaded or its messages are held up
-	batches     int  // in the live lane, this second
+	batches     int  // that it has brought, this second
 	steady      bool // it had so many in the last that it is never silent by chance
+	overtaken   bool // a member that it carries is being taken from another too, since it held others up
 	hedged      bool // what it carries is being taken from others, until its silence ends
 
-	// The catch-up lane: this member's subscription, how those have fared, and the peer's.
-	intake  *intake
-	record  *record
-	serving uint64
+	// How it is doing as a source.
+	owes       bool         // the peer has edits that wait for credit, or for their turn
+	dropped    bool         // some that it brought in this round had no place
+	placedAt   time.Time    // the last time that it was given a cursor
+	appliedAt  time.Time    // its last frame of edits
+	short      causal.Clock // the edits that this member needs next, and the peer's log lacks
+	shortEdits uint64
+	acks       acks
+	record     *record
 	// noGoodCopyAt is when the peer first refused a state delta for holes that it cannot repair, or zero.
 	noGoodCopyAt time.Time
-	// backlog is what the peer came back with, until this member has that or has had its one try.
+	// backlog is what the peer came back with, until this member has that.
 	backlog *backlog
 
 	// What the peer wants: each member whose reports it subscribes to, with the one it has.
@@ -54,11 +62,13 @@ type link struct {
 
 	// What the peer has been told, and what it is owed.
 	statusTold Status
-	told       map[causal.MemberID]int // distances
-	subscribed map[causal.MemberID]bool
-	// unsettled are members whose distance or upstream may have changed. True
-	// means: subscribe again, from the clock as it is then.
-	unsettled  map[causal.MemberID]bool
+	// isOwed says that edits are waiting for it, and wasOwed that they were at the last round.
+	isOwed, wasOwed bool
+	told            map[causal.MemberID]int // distances
+	subscribed      map[causal.MemberID]subscription
+	leaving         map[causal.MemberID]bool // those whose edits are no longer wanted, and may still be on their way
+	// unsettled are members whose distance or source may have changed.
+	unsettled  map[causal.MemberID]revision
 	reports    []causal.MemberID // oldest first
 	reportsDue bool
 	owed       Outbound
@@ -85,25 +95,29 @@ func (c *Core) Admits(began time.Time, peer causal.MemberID, dialed bool) bool {
 func (c *Core) linkUp(e LinkUp) {
 	c.linkDown(e.Peer)
 	l := &link{
-		peer: e.Peer, dialed: e.Dialed, opened: c.now, status: Status{Phase: Joining}, record: c.repair.recordOf(e.Peer),
+		peer: e.Peer, dialed: e.Dialed, opened: c.now, status: Status{Behind: true}, record: c.repair.recordOf(e.Peer),
 		subscribers: map[causal.MemberID]stability.Stamp{}, told: map[causal.MemberID]int{},
-		subscribed: map[causal.MemberID]bool{}, unsettled: map[causal.MemberID]bool{},
+		subscribed: map[causal.MemberID]subscription{}, unsettled: map[causal.MemberID]revision{},
+		leaving: map[causal.MemberID]bool{}, short: causal.Clock{},
 	}
 	i, _ := c.find(e.Peer)
 	c.links = slices.Insert(c.links, i, l)
 	c.priceLink(l)
 	c.owe(l, joined(c.round.clock.Dots(), e.Clock.Dots()), joined(c.round.watermark.Dots(), c.Replica.Watermark().Dots()))
 	for member := range c.routes.Reachable {
-		l.reconsider(member, false)
+		l.reconsider(member, check)
 	}
 }
 
 func (c *Core) linkDown(peer causal.MemberID) {
 	if i, found := c.find(peer); found {
 		l := c.links[i]
-		if c.links = slices.Delete(c.links, i, i+1); l.intake != nil {
-			c.repair.ended(l, true)
+		c.links = slices.Delete(c.links, i, i+1)
+		for member := range l.subscribed { // some may have been about to leave
+			c.routeChanged(member)
 		}
+		c.release(l, slices.Collect(maps.Keys(l.leaving)))
+		c.moves.drop(peer)
 		c.routes.Drop(peer)
 	}
 }
@@ -113,7 +127,10 @@ func (c *Core) receive(l *link, m *Message) {
 	if l.delay.note(c.now.Sub(l.opened), m.SentAt); l.delay.latest > c.LateAfter {
 		l.lateUntil = c.now.Add(c.Calm)
 	}
-	l.woken = l.woken || l.status.Phase.Paused() != m.Phase.Paused()
+	l.woken = l.woken || l.status.Phase != m.Phase || l.status.Spooling != m.Spooling || l.status.Limits != m.Limits
+	if l.owes = m.Owes; l.owes {
+		l.acks.due, l.woken = true, true
+	}
 	if m.Spare && !l.status.Spare {
 		l.sparedAt = c.now
 	}
@@ -122,7 +139,7 @@ func (c *Core) receive(l *link, m *Message) {
 	c.priceLink(l)
 	c.hearWatermark(l, m.Summary) // first, since the reports leave it out
 	c.hearReports(l, m.Reports)
-	if !c.hearRoutes(l, m) {
+	if !c.hearRoutes(l, m) || !l.hearAcks(m.Delivered) {
 		c.ready.Close = append(c.ready.Close, l.peer)
 		return
 	}
@@ -132,21 +149,19 @@ func (c *Core) receive(l *link, m *Message) {
 	if c.Tracker.DeclaredExpired() {
 		c.refuse(l.watermark)
 	}
-	if m.Gap { // a returning peer says so once it has installed a state delta, and a replay would outrun its group's backlog
-		c.repair.overdue.Join(l.ahead.Of(func(member causal.MemberID) bool { return !c.repair.inBacklog(member) }))
+	if s := c.standing; l.owes && s.joining && !s.lagging && c.delivers() { // what it missed is more than comes at once
+		c.lagBehind(l)
 	}
-	c.hearSubscription(l, m)
+	c.release(l, m.Ended)
+	c.moves.hearShort(l, m.Short)
 }
 
 func (c *Core) applied(l *link, e Applied) {
 	c.arrears.edits, c.arrears.editBytes = c.arrears.edits+e.Edits, c.arrears.editBytes+e.Bytes
-	if e.ID == 0 {
-		l.batches += e.Batches
-	} else if l.intake != nil && l.intake.ID == e.ID {
-		l.intake.received += uint64(e.Edits)
-		l.intake.heardAt = c.now
-		c.repair.grant()
-	}
+	l.batches, l.appliedAt, l.dropped = l.batches+e.Batches, c.now, l.dropped || e.Dropped
+	c.moves.edits += uint64(e.Edits - e.Duplicates)
+	c.hedges.count(e)
+	c.noteApplied(l, e.Cost)
 }
 
 // judgeLink finds out whether a link is dead or slow. If edits are queueing here or all around,
@@ -158,7 +173,7 @@ func (c *Core) judgeLink(l *link) {
 		if slow = l.slow(c.now); !l.quiet {
 			tolerated = max(tolerated, c.Stall)
 		}
-	} else if l.delay.latest > c.LateAfter && l.intake == nil {
+	} else if l.delay.latest > c.LateAfter && l.backlog == nil {
 		l.heldUpUntil = c.now.Add(c.Calm)
 	}
 	if l.quiet = l.silence > tolerated; slow {
@@ -169,10 +184,12 @@ func (c *Core) judgeLink(l *link) {
 
 func (l *link) slow(now time.Time) bool { return now.Before(l.slowUntil) }
 
-// priceLink says what the routes by a link cost, from its delay and its peer's load and phase.
+// priceLink says what the routes by a link cost, from its delay and its peer's load and standing.
+// Only a peer that cannot deliver is no relay at all.
 func (c *Core) priceLink(l *link) {
 	var cost Cost
-	if l.quiet || l.slow(c.now) && !l.status.Thin && !c.outlet.thin() { // no link of a thin line is faster
+	// The line from the sender of a state delta is full of that.
+	if l.quiet || l.peer == c.repair.delta.sender || l.slow(c.now) && !l.status.Thin && !c.outlet.thin() { // no link of a thin line is faster
 		cost.Link = c.Detour
 	}
 	if l.status.Spare && c.now.Sub(l.sparedAt) < c.SpareWait {
@@ -183,11 +200,15 @@ func (c *Core) priceLink(l *link) {
 	if !c.load.patient() {
 		l.avoided = l.status.Load >= c.Overloaded || c.now.Before(l.heldUpUntil)
 	}
+	// What a relay sheds falls on the others. If many are behind, routes would only change again and again.
+	if !c.standing.manyBehind || l.ahead == nil {
+		l.trails = l.status.Behind
+	}
 	switch {
-	case l.status.Phase != Live && l.backlog != nil:
-		cost.Relay = Unreachable / 3 // a last resort: others subscribe to the rest of its group only if there is a route
 	case l.status.Phase != Live:
 		cost.Relay = Unreachable
+	case l.trails:
+		cost.Relay = 2 * c.Detour
 	case l.avoided:
 		cost.Relay = c.Detour
 	}

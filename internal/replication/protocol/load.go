@@ -31,7 +31,7 @@ func (d *load) measure(spare float64, ownEdits uint64) {
 func (d *load) judge() {
 	c, late, overloaded, saturated := d.c, 0, 0, 0
 	for _, l := range c.links {
-		if l.delay.latest > c.LateAfter && l.intake == nil {
+		if l.delay.latest > c.LateAfter && l.backlog == nil {
 			late++
 		}
 		if l.status.Load >= c.Overloaded {

@@ -15,6 +15,8 @@ const (
 	// namedMax bounds the members that a peer can make this one keep track of, and so the
 	// reports in one message. It is twice the most that a cluster may have.
 	namedMax = 2048
+	// originsMax bounds the origins likewise. A member has a new one at each start, until the old ones retire.
+	originsMax = 64 * namedMax
 )
 
 // A Message is a control message: everything on a link that is not an edit. Apart from
@@ -29,29 +31,46 @@ type Message struct {
 	Summary   *Summary
 	Distances []Distance
 	Reports   []stability.Report
-	// Gap says that the live lane cannot bring the peer all that it lacks.
-	Gap bool
 
-	// Interests change the sender's subscription in the live lane, and From is what it has of those members.
+	// Interests change the sender's subscriptions, and From is what it has of the members whose cursors they place.
 	Interests []Interest
 	From      []causal.Dot
-	// Subscribe replaces its subscription in the catch-up lane, and Grant is about the latest.
-	Subscribe *Subscription
-	Grant     Grant
+	// Delivered acknowledges edits of the members that it subscribes to, and so frees their room.
+	Delivered []causal.Dot
+	// Ended answers the peer's Interests: no more edits of these members will follow.
+	Ended []causal.MemberID
+
+	// The link's writer fills in the rest. Owes says that edits are waiting for credit or for the line,
+	// and Short names origins whose next edits the sender has had, and its log lacks. Each dot is the last that it lacks.
+	Owes  bool
+	Short []causal.Dot
 }
 
 // A Status is the part of a member's state that is in all its messages.
 type Status struct {
 	Phase Phase
+	// Behind says that it is a poor relay for now, and Spooling that it takes edits though it may not deliver them.
+	Behind, Spooling bool
+	Limits
 	Ready bool // as in NodeState
 	Busy  bool // it has had edits lately, and so has a quick heartbeat
 	// Thin says that its line has lately been too slow for what it sends, and Spare that this peer is not its outlet.
 	Thin, Spare bool
-	Load        Load
-	// Serving counts the other members whose catch-up it is sending.
+	// Queued says that its bytes to this peer are held up on the way.
+	Queued bool
+	Load   Load
+	// Serving counts the other members that wait for its state deltas, or for its replays.
 	Serving uint8
 	// DeltaFrom is the sender of its incoming delta, if that is known.
 	DeltaFrom causal.MemberID
+}
+
+// Limits are what a subscriber allows one link. Zero is no limit.
+type Limits struct {
+	// Room is the cost of the batches that may be unacknowledged, and Pace the edits a second of a replay.
+	Room, Pace uint64
+	// NoReplay says that the old edits are to come as a state delta.
+	NoReplay bool
 }
 
 // A Summary brings the peer's view of the sender's durable clock, and its watermark, up to date.
@@ -71,36 +90,18 @@ type Distance struct {
 type Interest struct {
 	Member         causal.MemberID
 	Edits, Reports bool
+	Continues      bool            // the edits go on from where they are
 	Has            stability.Stamp // the latest report
 }
 
-// A Subscription in the catch-up lane asks for the edits that From lacks, in the sender's
-// delivery order, so that the subscriber need not wait for a dependency (R3).
-type Subscription struct {
-	ID   uint64 // above zero
-	From causal.Clock
-	// Until says which origins are wanted, and where to stop. If it is empty all are, without end.
-	Until causal.Clock
-	// Whole says to send nothing unless the log reaches back to From for every origin.
-	Whole bool
-}
-
-// Endless reports whether s follows the live edits.
-func (s *Subscription) Endless() bool { return len(s.Until) == 0 }
-
-// A Grant is a subscriber's credit. The zero value changes nothing.
-type Grant struct {
-	// Edits is how many the sender may have sent in all before it must wait.
-	Edits  uint64
-	Cancel bool
-}
-
 func (m *Message) empty() bool {
-	return m.Summary == nil && m.Subscribe == nil && m.Grant == Grant{} && !m.Gap && len(m.Distances)+len(m.Interests)+len(m.Reports) == 0
+	return m.Summary == nil && len(m.Distances)+len(m.Interests)+len(m.Reports)+len(m.Delivered)+len(m.Ended) == 0
 }
 
 // flags returns the fields that travel as one bit each.
-func (m *Message) flags() []*bool { return []*bool{&m.Ready, &m.Busy, &m.Thin, &m.Spare, &m.Starved} }
+func (m *Message) flags() []*bool {
+	return []*bool{&m.Ready, &m.Busy, &m.Thin, &m.Spare, &m.Starved, &m.Owes, &m.Behind, &m.Spooling, &m.Queued, &m.NoReplay}
+}
 
 // Append appends m's encoding to b. Each direction of a link has its own Abridger.
 func (m *Message) Append(b []byte, clocks *abridge.Abridger) []byte {
@@ -120,20 +121,19 @@ func (m *Message) Append(b []byte, clocks *abridge.Abridger) []byte {
 	}
 	b = codec.AppendList(b, m.Distances, func(d Distance, b []byte) []byte { return codec.AppendUint(codec.AppendUint(b, d.Member), d.Hops) })
 	b = codec.AppendList(b, m.Reports, func(r stability.Report, b []byte) []byte { return r.Append(b, clocks) })
-	b = codec.AppendList(codec.AppendBool(b, m.Gap), m.Interests, func(i Interest, b []byte) []byte {
-		return i.Has.Append(codec.AppendBool(codec.AppendBool(codec.AppendUint(b, i.Member), i.Edits), i.Reports))
+	b = codec.AppendList(b, m.Interests, func(i Interest, b []byte) []byte {
+		b = codec.AppendBool(codec.AppendBool(codec.AppendUint(b, i.Member), i.Edits), i.Reports)
+		return i.Has.Append(codec.AppendBool(b, i.Continues))
 	})
-	if b = codec.AppendBool(clocks.Append(b, m.From), m.Subscribe != nil); m.Subscribe != nil {
-		s := m.Subscribe
-		b = codec.AppendBool(s.Until.Append(s.From.Append(codec.AppendUint(b, s.ID))), s.Whole)
-	}
-	return codec.AppendBool(codec.AppendUint(b, m.Grant.Edits), m.Grant.Cancel)
+	b = clocks.Append(clocks.Append(clocks.Append(b, m.From), m.Delivered), m.Short)
+	b = codec.AppendList(b, m.Ended, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
+	return codec.AppendUint(codec.AppendUint(b, m.Room), m.Pace)
 }
 
 // ParseMessage reads what Append wrote.
 func ParseMessage(payload []byte, clocks *abridge.Abridger) (m Message, err error) {
 	r := codec.NewReader(payload)
-	m.Phase = Phase(r.Uint())
+	m.Phase = Phase(min(r.Uint(), uint64(Halted)))
 	flags := r.Uint()
 	for i, set := range m.flags() {
 		*set = flags&(1<<i) != 0
@@ -149,22 +149,19 @@ func ParseMessage(payload []byte, clocks *abridge.Abridger) (m Message, err erro
 	m.Distances = codec.ReadList(r, 2, func(r *codec.Reader) Distance {
 		return Distance{causal.ReadMember(r), int(min(r.Uint(), Unreachable))}
 	})
-	m.Reports, m.Gap = readReports(r, clocks), r.Bool()
-	m.Interests = codec.ReadList(r, 5, func(r *codec.Reader) Interest {
-		return Interest{causal.ReadMember(r), r.Bool(), r.Bool(), stability.ReadStamp(r)}
+	m.Reports = ReadReports(r, clocks)
+	m.Interests = codec.ReadList(r, 6, func(r *codec.Reader) Interest {
+		return Interest{causal.ReadMember(r), r.Bool(), r.Bool(), r.Bool(), stability.ReadStamp(r)}
 	})
-	if m.From = clocks.Read(r); r.Bool() {
-		if m.Subscribe = (&Subscription{r.Uint(), causal.ReadClock(r), causal.ReadClock(r), r.Bool()}); m.Subscribe.ID == 0 {
-			r.Fail()
-		}
-	}
-	m.Grant = Grant{r.Uint(), r.Bool()}
+	m.From, m.Delivered, m.Short = clocks.Read(r), clocks.Read(r), clocks.Read(r)
+	m.Ended = codec.ReadList(r, 1, causal.ReadMember)
+	m.Room, m.Pace = min(r.Uint(), 1<<40), min(r.Uint(), 1<<40)
 	return m, r.Done()
 }
 
-// readReports holds the sender to the bounds of takeReports, since a few bytes
+// ReadReports reads a list of them. It holds the sender to the bounds of takeReports, since a few bytes
 // can make this member copy much of a long clock.
-func readReports(r *codec.Reader, clocks *abridge.Abridger) (reports []stability.Report) {
+func ReadReports(r *codec.Reader, clocks *abridge.Abridger) (reports []stability.Report) {
 	count, entries := r.Count(4), 0
 	for range count {
 		if count > namedMax || entries > reportEntriesMax {

@@ -10,7 +10,9 @@ import (
 
 // An outlet gets a member's edits out over a line that carries one copy of them, and not one for each neighbour.
 //
-// Peers acknowledge the bytes of each link. Once those are queueing on most links, the line is thin. The member then
+// Peers acknowledge the bytes of each link. Once those are queueing on most links, either way, the line is thin.
+// Nothing else makes it so: a member may be late for many reasons, and one link would cure none of the others.
+// The member then
 // names one neighbour as its outlet, and asks the rest to spare the line: they take nothing from it while they have
 // another route to it. The outlet takes all that the member has, so everything still spreads.
 //
@@ -34,6 +36,8 @@ type flow struct {
 	// starved says that the reader spent most of the last look waiting for bytes, and busy that many came in this round.
 	starved   bool
 	busyUntil time.Time
+	// unread says that the reader was not keeping up at the last look, and overdue that the bytes sent were held up.
+	unread, overdue bool
 
 	acked, ackedBefore uint64 // by the peer: now, and at the last look
 	peerStarved        bool
@@ -70,18 +74,22 @@ func (o *outlet) look(traffic func(causal.MemberID) Traffic) {
 	o.lookedAt = c.now
 	var overdue int
 	var carried uint64
-	var moving, late, unread bool
+	var moving bool
 	for _, l := range c.links {
 		f, now := &l.flow, traffic(l.peer)
 		// A look that is late shows that the process was held up, and its readers may have waited for the core and not for bytes.
 		f.starved = now.Waited-f.Waited > elapsed/2 && elapsed < 2*c.Round/looksPerRound
 		carried += now.Received - f.Received
-		late, unread = late || l.delay.latest > c.LateAfter, unread || !f.starved && c.now.Sub(l.opened) > elapsed
+		f.unread = !f.starved && c.now.Sub(l.opened) > elapsed
+		arriving := now.Received > f.Received
 		if f.Traffic = now; f.Received >= f.told+ackBytes {
 			l.woken, f.busyUntil = true, c.now.Add(c.Round)
 		}
-		if o.overdue(l) {
-			overdue, moving = overdue+1, moving || f.acked > f.ackedBefore
+		if was := f.overdue; o.overdue(l) != was {
+			f.overdue, l.woken = !was, true
+		}
+		if inbound := l.status.Queued && f.starved; f.overdue || inbound {
+			overdue, moving = overdue+1, moving || f.overdue && f.acked > f.ackedBefore || inbound && arriving
 		}
 		carried, f.ackedBefore = carried+f.acked-f.ackedBefore, f.acked
 		if f.reached() {
@@ -94,8 +102,7 @@ func (o *outlet) look(traffic func(causal.MemberID) Traffic) {
 	case moving: // or else the line is cut
 		o.strikes++
 	}
-	// On a thin line every reader waits. One that does not is what holds the edits up, for want of the core or the disk.
-	if o.strikes >= strikesMax || late && !unread && c.arrears.Falling && c.arrears.Gets < c.ThinRate {
+	if o.strikes >= strikesMax {
 		if !o.thin() {
 			o.reset()
 		}
@@ -147,7 +154,7 @@ func (o *outlet) best() causal.MemberID {
 	}
 	rank := func(l *link) []uint64 {
 		var burdened uint64
-		if l.status.Thin || l.status.Load >= c.Overloaded {
+		if l.status.Thin || l.status.Behind || l.status.Load >= c.Overloaded {
 			burdened = 1
 		}
 		return []uint64{burdened, l.flow.queued() / ackBytes, mix(uint64(c.Self), uint64(l.peer))}
@@ -161,7 +168,8 @@ func (o *outlet) avoids(l *link) bool { return o.peer != 0 && o.peer != l.peer }
 // statusFor returns this member's status as one link is told it.
 func (c *Core) statusFor(l *link) Status {
 	s := c.status
-	if s.Spare = s.Thin && l.peer != c.outlet.peer; l.serving != 0 {
+	s.Spare, s.Queued, s.Limits = s.Thin && l.peer != c.outlet.peer, l.flow.overdue, c.limitsFor(l)
+	if l.wasOwed {
 		s.Serving-- // the peer knows of its own
 	}
 	return s

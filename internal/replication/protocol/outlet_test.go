@@ -8,21 +8,22 @@ import (
 	"depotledger.example/depot/internal/replication/stability"
 )
 
-// Each member gets half of what its three peers send. Only its readers' waits show whether its line or its core is to blame.
-func TestOnlyAMemberWhoseReadersAllWaitForBytesTakesItsLineForThin(t *testing.T) {
+// Each member gets half of what its three peers send. Only bytes that queue while its readers wait show that its line is to blame.
+func TestOnlyAMemberWhoseBytesQueueOnTheWayTakesItsLineForThin(t *testing.T) {
 	const looks, editsEachLook, editBytes = 40 * looksPerRound, 250, 100
 	for name, c := range map[string]struct {
-		unread causal.MemberID // the peer whose bytes wait for the reader
-		every  int             // look that the member is awake for
-		thin   bool
+		queued, unread bool // the peers say that their bytes are held up; those wait for the readers
+		every          int  // look that the member is awake for
+		thin           bool
 	}{
-		"a thin line":                     {every: 1, thin: true},
-		"a core that is too slow":         {every: 1, unread: 3},
-		"a core that is taken for spells": {every: looksPerRound},
+		"a thin line":                     {every: 1, queued: true, thin: true},
+		"peers that are late themselves":  {every: 1},
+		"a core that is too slow":         {every: 1, queued: true, unread: true},
+		"a core that is taken for spells": {every: looksPerRound, queued: true},
 	} {
 		r, peers := newRig(t), []causal.MemberID{2, 3, 4}
 		for _, peer := range peers {
-			r.connect(peer, Status{Busy: true}, nil)
+			r.connect(peer, Status{Busy: true, Queued: c.queued}, nil)
 		}
 		began, made := r.at, causal.Clock{}
 		for look := 1; look <= looks; look++ {
@@ -35,10 +36,11 @@ func TestOnlyAMemberWhoseReadersAllWaitForBytesTakesItsLineForThin(t *testing.T)
 			}
 			if look%c.every == 0 {
 				r.step(Tick{Silence: func(causal.MemberID) time.Duration { return 0 }, Traffic: func(peer causal.MemberID) Traffic {
-					if peer == c.unread {
-						return Traffic{}
+					traffic := Traffic{Received: uint64(look * editsEachLook * editBytes)}
+					if !c.unread {
+						traffic.Waited = r.at.Sub(began)
 					}
-					return Traffic{Waited: r.at.Sub(began)}
+					return traffic
 				}})
 			}
 			if look%looksPerRound == 0 {

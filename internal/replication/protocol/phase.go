@@ -1,19 +1,19 @@
 package protocol
 
-import "depotledger.example/depot/internal/causal"
+import (
+	"math"
 
-// A Phase is where a member stands. Only a Live one relays other members' edits, and
-// only that and a Joining one are pushed any.
+	"depotledger.example/depot/internal/causal"
+)
+
+// A Phase says whether a member can deliver edits, and if not, why. One that can always subscribes and always relays,
+// however far behind it is.
 type Phase uint8
 
 // The phases. Where several would fit, a member is in the last.
 const (
-	// Live is level with its neighbours, apart from small gaps.
+	// Live delivers edits.
 	Live Phase = iota
-	// Joining has not been level with any neighbour since it last had no links, or was in a later phase.
-	Joining
-	// CatchingUp is closing an outage's gap, beside which pushed edits would only be dropped.
-	CatchingUp
 	// Refused takes no edits until a full resync is installed (R11).
 	Refused
 	// ReceivingDelta has an incoming delta, and delivers nothing until that is installed (R8).
@@ -22,12 +22,9 @@ const (
 	Halted
 )
 
-var phaseNames = [...]string{"live", "joining", "catching_up", "refused", "receiving_delta", "halted"}
+var phaseNames = [...]string{"live", "refused", "receiving_delta", "halted"}
 
 func (p Phase) String() string { return phaseNames[min(p, Halted)] }
-
-// Paused reports whether a member in this phase is pushed no edits.
-func (p Phase) Paused() bool { return p > Joining }
 
 // Phase returns this member's phase.
 func (c *Core) Phase() Phase {
@@ -38,10 +35,6 @@ func (c *Core) Phase() Phase {
 		return ReceivingDelta
 	case c.nodeState.Refused:
 		return Refused
-	case c.repair.wide:
-		return CatchingUp
-	case c.joining:
-		return Joining
 	}
 	return Live
 }
@@ -50,8 +43,11 @@ func (c *Core) Phase() Phase {
 // since an edit is delivered alike whoever it comes from, and the resync may not fit until the log has let them go.
 func (c *Core) Refused() bool { return c.nodeState.Refused }
 
-// refuses reports whether a peer is sent no edits, for the same reason.
-func (c *Core) refuses(peer causal.MemberID) bool { return c.Tracker.View(peer).Expired }
+// pauses reports whether a peer is sent no edits: it cannot deliver them, or has expired (R11). A spool is part of a
+// state delta, which is always allowed.
+func (c *Core) pauses(l *link) bool {
+	return !l.status.Spooling && (l.status.Phase != Live || c.Tracker.View(l.peer).Expired)
+}
 
 // refuse notes that this member needs a full resync, and must then cover a watermark.
 func (c *Core) refuse(watermark causal.Clock) {
@@ -62,41 +58,24 @@ func (c *Core) refuse(watermark causal.Clock) {
 
 // review derives the status from the state, and tells the links of any change.
 func (c *Core) review() {
-	if c.Phase().Paused() || len(c.links) == 0 {
-		c.joining = true
+	if c.Phase() != Live || len(c.links) == 0 {
+		c.standing.joining = true
 		for _, l := range c.links {
 			l.level = nil
 		}
 	}
 	c.outlet.review()
 	s := Status{
-		Phase: c.Phase(), Ready: c.nodeState.Ready, Busy: c.round.busy, Thin: c.outlet.thin(),
-		Load: c.load.score, Serving: uint8(c.round.sending), DeltaFrom: c.repair.delta.sender,
+		Phase: c.Phase(), Behind: c.behind(), Spooling: c.repair.spooling(), Ready: c.nodeState.Ready, Busy: c.round.busy,
+		Thin: c.outlet.thin(), Load: c.load.score, Serving: uint8(min(c.round.sending, math.MaxUint8)), DeltaFrom: c.repair.delta.sender,
 	}
-	for _, l := range c.links {
-		if l.serving != 0 {
-			s.Serving++
-		}
-	}
-	if c.status.Phase.Paused() && !s.Phase.Paused() {
-		for member := range c.routes.Reachable {
-			c.resubscribe(member)
-		}
+	s.NoReplay = len(c.repair.long) > 0 && (!s.Spooling || c.repair.delta.anotherFollows)
+	if s.Spooling != c.status.Spooling || s.Phase == Live && c.status.Phase != Live && !s.Spooling {
+		c.moves.reset()
+		c.resubscribeAll() // what was on its way has been dropped, or the edits have another place to go
 	}
 	for _, l := range c.links {
 		l.woken = l.woken || s != c.status
 	}
 	c.status = s
-}
-
-// judgeJoining lets this member relay once it is level with some neighbour.
-func (c *Core) judgeJoining() {
-	if !c.joining || c.repair.running() {
-		return
-	}
-	c.Replica.Inspect(func(clock causal.Clock) {
-		for _, l := range c.links {
-			c.joining = c.joining && (l.level == nil || !clock.CoversAll(l.level))
-		}
-	})
 }

@@ -12,8 +12,12 @@ import (
 const Unreachable = 32
 
 // A link that a narrow route shuns counts narrowHops more, which is the depth of a narrow tree.
-// That takes no route beyond narrowHopsMax, so that it puts no member out of reach.
-const narrowHops, narrowHopsMax = 5, Unreachable / 2
+// Neither that nor a relay's trouble takes a route beyond pricedHopsMax, so that they put no member out of reach.
+const narrowHops, pricedHopsMax = 5, Unreachable / 2
+
+// shortHops is added by a neighbour whose log lacks a member's next edits. The member's own log keeps them longest, so the
+// routes then lead back to it through members that lack them too, and that log them afresh.
+const shortHops = 8
 
 // A Cost makes the routes by a link look longer than they are offered.
 type Cost struct {
@@ -47,6 +51,7 @@ type Routes struct {
 type upstream struct {
 	id      causal.MemberID
 	offered int
+	short   map[causal.MemberID]bool // those whose next edits its log lacks
 	Cost
 }
 
@@ -118,7 +123,7 @@ func (r *Routes) Hear(neighbour, member causal.MemberID, hops int) (offered int)
 
 func (r *Routes) upstream(neighbour causal.MemberID) *upstream {
 	if r.links[neighbour] == nil {
-		r.links[neighbour] = &upstream{id: neighbour}
+		r.links[neighbour] = &upstream{id: neighbour, short: map[causal.MemberID]bool{}}
 	}
 	return r.links[neighbour]
 }
@@ -146,6 +151,20 @@ func (r *Routes) Narrow(member causal.MemberID, share float64) {
 		delete(r.shunned, member)
 	}
 	r.choose(member, r.offers[member])
+}
+
+// SetShort says which members' next edits a neighbour's log lacks. Routes keeps the set.
+func (r *Routes) SetShort(neighbour causal.MemberID, short map[causal.MemberID]bool) {
+	u := r.upstream(neighbour)
+	before := u.short
+	u.short = short
+	for _, set := range []map[causal.MemberID]bool{before, short} {
+		for member := range set {
+			if before[member] != short[member] {
+				r.choose(member, r.offers[member])
+			}
+		}
+	}
 }
 
 // Drop forgets a link.
@@ -184,8 +203,13 @@ func (r *Routes) nearest(member causal.MemberID, offers []offer, except ...causa
 	best, bestRank, shunned := Route{Hops: Unreachable}, uint64(0), r.shunned[member]
 	for _, o := range offers {
 		neighbour, hops := o.from.id, max(o.hops+1, o.from.Least)+o.from.Link
-		if member != neighbour {
-			hops += o.from.Relay
+		if relay := o.from.Relay; member != neighbour && relay >= Unreachable {
+			continue
+		} else if member != neighbour {
+			hops = max(hops, min(hops+relay, pricedHopsMax))
+		}
+		if o.from.short[member] {
+			hops = max(hops, min(hops+shortHops, pricedHopsMax))
 		}
 		if hops > best.Hops || slices.Contains(except, neighbour) {
 			continue
@@ -193,7 +217,7 @@ func (r *Routes) nearest(member causal.MemberID, offers []offer, except ...causa
 		// A hash breaks ties, so that the trees share the links evenly.
 		rank := mix(uint64(member), uint64(r.self)<<32|uint64(neighbour))
 		if float64(uint32(rank)) < shunned*(1<<32) {
-			hops = max(hops, min(hops+narrowHops, narrowHopsMax))
+			hops = max(hops, min(hops+narrowHops, pricedHopsMax))
 		}
 		if hops < best.Hops || hops == best.Hops && rank > bestRank {
 			best, bestRank = Route{Via: neighbour, Hops: hops}, rank

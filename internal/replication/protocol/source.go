@@ -8,10 +8,9 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// A record is how a peer has fared as a source, since this member last lacked nothing. It
+// A record is how a peer has fared as the sender of a state delta, since this member last needed none. It
 // outlasts the link, which a slow transfer may starve.
 type record struct {
-	short        bool    // its log lacks the gap
 	slowness     float64 // seconds a byte, if its state delta was given up
 	withheld     int     // state deltas that it has refused for its holes
 	deltasFailed int     // state deltas that it has not brought, unless it was only busy
@@ -27,7 +26,7 @@ func (r *repair) recordOf(peer causal.MemberID) *record {
 	return r.records[peer]
 }
 
-// A source is a peer that could send what this member lacks.
+// A source is a peer that could send a state delta.
 type source struct {
 	*link
 	edits uint64  // that it has, and this member lacks
@@ -54,10 +53,8 @@ func (r *repair) cost(l *link) float64 {
 // the better the more it would bring, so that each state delta brings as much as any could.
 func (r *repair) sources(clock causal.Clock, wanted func(*link) bool) (sources []source) {
 	c := r.c
-	// A peer with holes may be unable to pass on what it has taken from a thin line.
-	withheld := slices.ContainsFunc(c.links, func(l *link) bool { return l.record.withheld > 0 })
 	for _, l := range c.links {
-		if l.ahead == nil || l.quiet || l.intake.isBacklog() || c.dialer.needless(l) || c.spares(l) && !withheld || !wanted(l) {
+		if !c.serves(l) || !wanted(l) {
 			continue
 		}
 		s := source{link: l, edits: clock.Lacks(l.ahead), cost: r.cost(l)}
@@ -115,17 +112,20 @@ func (r *repair) fail(peer causal.MemberID, busy bool) {
 }
 
 // doWithout goes on without a peer's edits, which it withholds while it may yet repair its holes. Each
-// request for them interrupts the live lanes, so those grow rarer. Its log is tried again, however long the
-// gap, and what was learnt of other logs is forgotten, since this run of repairs may never end.
+// request for them interrupts delivery, so those grow rarer. The logs are tried again, since one may have been repaired.
 func (r *repair) doWithout(peer causal.MemberID) {
 	const refusalsPerRound, restRoundsMax = 8, 16
 	c, record := r.c, r.recordOf(peer)
 	record.withheld = min(record.withheld+1, refusalsPerRound*restRoundsMax)
 	record.restUntil = record.restUntil.Add(c.Round * time.Duration(record.withheld) / refusalsPerRound)
-	r.shortLogs, r.undivided = 0, false
-	for _, other := range r.records {
-		other.short = false
+	for _, l := range c.links {
+		c.moves.setShort(l, causal.Clock{}, nil)
 	}
+}
+
+// anyWithheld reports whether some peer has refused a state delta for its holes.
+func (r *repair) anyWithheld() bool {
+	return slices.ContainsFunc(r.c.links, func(l *link) bool { return l.record.withheld > 0 })
 }
 
 // mustTakeHoles reports whether the only way to some edits is a state delta with holes, whose keys this member
@@ -138,50 +138,4 @@ func (r *repair) mustTakeHoles(clock causal.Clock, best source, all []source) bo
 		rival := s.edits > 0 && (endsRefusal(s) || !endsRefusal(best)) || s.link == best.link
 		return rival && (s.noGoodCopyAt.IsZero() || r.c.now.Sub(s.noGoodCopyAt) < graceRounds*r.c.Round)
 	})
-}
-
-// A share is the part of a gap that one source is to send.
-type share struct {
-	*link
-	until causal.Clock
-	edits uint64
-}
-
-// deal divides a gap among the best sources, by origin, so that all would finish together. One
-// sender could not fill this member's link without delaying live edits on its own. The gap
-// is what those sources all have, which like any clock holds its own dependencies.
-func (r *repair) deal(clock causal.Clock, sources []source, most int) (gap causal.Clock, shares []share) {
-	best := sources[0]
-	gap = best.ahead.Beyond(clock)
-	for _, s := range sources {
-		common := gap.Clone()
-		common.Meet(s.ahead)
-		nearlyAll := clock.Lacks(common) >= best.edits-best.edits/5 // its summary may be older
-		if len(shares) < most && nearlyAll && s.record.failedAt.Equal(best.record.failedAt) && s.cost < 4*best.cost {
-			gap, shares = common.Beyond(clock), append(shares, share{link: s.link, until: causal.Clock{}})
-		}
-	}
-	dots, edits := gap.Dots(), func(d causal.Dot) uint64 { return d.Counter - clock[d.Origin] }
-	slices.SortStableFunc(dots, func(a, b causal.Dot) int { return cmp.Compare(edits(b), edits(a)) })
-	for _, d := range dots {
-		ends := func(s share) float64 { return float64(s.edits+edits(d)) * r.cost(s.link) }
-		soonest := &shares[0]
-		for i, s := range shares {
-			if ends(s) < ends(*soonest) {
-				soonest = &shares[i]
-			}
-		}
-		soonest.until.Raise(d)
-		soonest.edits += edits(d)
-	}
-	return gap, slices.DeleteFunc(shares, func(s share) bool { return s.edits == 0 })
-}
-
-// costOf is the time that some shares take for each of their edits.
-func (r *repair) costOf(shares []share) float64 {
-	var slowest, edits float64
-	for _, s := range shares {
-		slowest, edits = max(slowest, float64(s.edits)*r.cost(s.link)), edits+float64(s.edits)
-	}
-	return slowest / edits
 }

@@ -17,8 +17,7 @@ type round struct {
 	busy             bool
 	sending          int
 	linger           time.Duration
-	// installed is the clock that a state delta has brought, until the links have been told.
-	installed causal.Clock
+	count            uint64 // of the rounds so far
 }
 
 // endRound moves the watermark, tells the links what has changed, and looks for gaps.
@@ -50,17 +49,17 @@ func (c *Core) endRound(e Round) {
 	watermark.Join(r.untaken) // a later link needs it too, to read the reports that leave it out
 	newEdits := e.Clock.Beyond(r.clock)
 	clockChanges, watermarkChanges := newEdits.Dots(), watermark.Beyond(r.watermark).Dots()
-	// What a state delta has installed is in no log here, so no push will carry it.
-	jumped := r.installed != nil && e.Clock.CoversAll(r.installed)
-	if jumped {
-		r.installed = nil
-	}
 	for _, l := range c.links {
 		c.owe(l, clockChanges, watermarkChanges)
-		l.owed.Message.Gap = l.owed.Message.Gap || jumped
-		c.repair.judgeBacklog(l, e.Clock)
-		c.judgeLag(l, e.Clock)
+		c.repair.judgeLength(l, e.Clock)
+		if l.wasOwed = l.isOwed; l.wasOwed {
+			e.Sending++
+		}
 	}
+	r.count++
+	c.judgeLagging(e.Clock, newEdits)
+	c.moves.endRound()
+	c.repair.endRound()
 	c.arrears.endRound(e.Clock, e.Received)
 	c.noteDelivered(e.Clock)
 	if r.clock == nil { // the first round's edits are all that the disk holds
@@ -89,9 +88,15 @@ func (c *Core) forgetRetired() {
 	if c.Retired == nil {
 		return
 	}
-	awaited := []causal.Clock{c.repair.overdue, c.round.installed, c.round.untaken}
+	awaited := []causal.Clock{c.repair.stranded, c.repair.long, c.round.untaken, c.standing.owed[0], c.standing.owed[1]}
+	for _, m := range c.moves.active {
+		awaited = append(awaited, m.until)
+	}
 	for _, l := range c.links {
-		awaited = append(awaited, l.ahead, l.watermark, l.level, l.missed, l.lag.lastRound, l.lag.oldest, l.summaries.awaited.edits)
+		awaited = append(awaited, l.ahead, l.watermark, l.level, l.missed, l.aheadBefore, l.summaries.awaited.edits)
+		if l.backlog != nil {
+			awaited = append(awaited, l.backlog.until)
+		}
 	}
 	for _, d := range c.arrears.debts {
 		awaited = append(awaited, d.edits)
@@ -105,7 +110,7 @@ func (c *Core) forgetRetired() {
 // time: see journal/tuning-by-simulation.md.
 func (c *Core) Linger() time.Duration { return max(c.round.linger, c.LingerMin) }
 
-// lingerOf stretches the linger for a link with an overloaded end. That member relays nothing, so few others
+// lingerOf stretches the linger for a link with an overloaded end. That member relays little, so few others
 // wait, and frames are the one cost that it can still be spared. A multiple keeps the links' lingers in step.
 func (c *Core) lingerOf(l *link) time.Duration {
 	linger := c.Linger()
@@ -118,7 +123,7 @@ func (c *Core) lingerOf(l *link) time.Duration {
 // lingerTo is lingerOf for what this member sends. A peer whose edits are queueing shows none the later for a long
 // linger, and a few large frames cost it least. See journal/starved-members.md.
 func (c *Core) lingerTo(l *link) time.Duration {
-	if s := l.status; s.Load == Saturated && s.Phase == Live && !s.Thin {
+	if s := l.status; s.Load == Saturated && s.Phase == Live && !s.Behind && !s.Thin {
 		return max(c.lingerOf(l), c.LingerSaturated/c.Linger()*c.Linger())
 	}
 	return c.lingerOf(l)
@@ -134,16 +139,10 @@ func (c *Core) owe(l *link, clock, watermark []causal.Dot) {
 		clock, watermark = joined(s.Clock, clock), joined(s.Watermark, watermark)
 	}
 	l.owed.Message.Summary = &Summary{clock, watermark, c.Tracker.Reported(l.peer)}
-	l.reportsDue, l.woken = true, true
+	l.reportsDue, l.acks.due, l.woken = true, true, true
 }
 
-func joined(a, b []causal.Dot) []causal.Dot {
-	c := causal.Clock{}
-	for _, d := range slices.Concat(a, b) {
-		c.Raise(d)
-	}
-	return c.Dots()
-}
+func joined(a, b []causal.Dot) []causal.Dot { return causal.ClockOf(slices.Concat(a, b)).Dots() }
 
 // hearWatermark notes what the last round's clock lacks of the peer's watermark, for the reports that the link brings (R16).
 func (c *Core) hearWatermark(l *link, s *Summary) {
@@ -181,10 +180,10 @@ func (c *Core) hearSummary(l *link, s *Summary) {
 		c.checkWatermark(l, clock)
 	})
 	if first {
+		l.owed.Survey, l.woken = causal.ClockOf(s.Clock), true
 		c.repair.meet(l)
-		c.repair.findBacklog(l)
 	}
-	if l.level == nil && !c.Phase().Paused() {
+	if l.level == nil && c.Phase() == Live {
 		l.level = l.ahead.Clone()
 		c.judgeJoining()
 	}
@@ -194,35 +193,5 @@ func (c *Core) hearSummary(l *link, s *Summary) {
 func (c *Core) checkWatermark(l *link, clock causal.Clock) {
 	if !clock.CoversAll(l.watermark) {
 		c.refuse(l.watermark) // all of it, since a member that is told of it may lack another part
-	}
-}
-
-// lag follows how far a peer is ahead, round by round. Being behind is normal,
-// since edits are always on their way. Staying behind is not.
-type lag struct {
-	lastRound causal.Clock
-	oldest    causal.Clock
-	rounds    int // for which oldest has not been covered
-}
-
-// judgeLag calls for a repair if the live lane is failing to bring what a peer has:
-// some origin has stood still for a whole round, or all are too slow.
-func (c *Core) judgeLag(l *link, clock causal.Clock) {
-	if l.ahead == nil || c.spares(l) {
-		l.lag = lag{}
-		return
-	}
-	ahead, lag := l.ahead.Beyond(clock), &l.lag
-	patient := c.load.patient() || l.status.Thin && l.flow.busy(c.now)
-	if lag.rounds++; clock.CoversAll(lag.oldest) || patient && c.crawling { // a second copy would halve the speed of the first
-		lag.oldest, lag.rounds = ahead, 0
-	}
-	failing := lag.rounds >= c.PatientRounds || lag.rounds >= c.LagRounds && !patient
-	failing = failing || c.repair.overflows(l, clock.Lacks(lag.lastRound)) && !patient
-	for origin, counter := range lag.lastRound {
-		failing = failing || counter > clock[origin] && clock[origin] == c.round.clock[origin] && !patient && !c.crawling
-	}
-	if lag.lastRound = ahead; failing && l.backlog == nil {
-		c.repair.overdue.Join(ahead)
 	}
 }

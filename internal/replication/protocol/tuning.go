@@ -48,13 +48,20 @@ type Tuning struct {
 	// SteadyBatches a second, and while there is one the Core ticks every HedgeTick.
 	BlockedAfter, SilentAfter, HedgeFor, HedgeTick time.Duration
 	SteadyBatches                                  int
+	// There are no hedges while more edits have come twice than HedgeShare of the rest, and HedgeBurst.
+	HedgeShare float64
+	HedgeBurst int
+
+	// A member's links together may have sent Room bytes that it has not delivered, and each at least RoomMin.
+	// See FitParking.
+	Room, RoomMin uint64
 
 	// Detour is added to the hops by a link or a member that is in trouble. It is enough
 	// that any healthy route wins, and a troubled one still beats none.
 	Detour int
 	// A link is late if its messages queue for LateAfter, and slow at SlowAfter. It is
 	// quiet if it misses its heartbeats, and for QuietAfter at least, or Stall while edits queue all around.
-	LateAfter, SlowAfter, QuietAfter time.Duration
+	LateAfter, SlowAfter, QuietAfter, Stall time.Duration
 	// Calm is how long trouble is remembered, so that routes do not flap.
 	Calm time.Duration
 	// Others avoid relaying by a member from the load Overloaded, until it is under Relieved.
@@ -74,20 +81,13 @@ type Tuning struct {
 	SpareWait time.Duration
 	SpareHops int
 
-	// A gap is repaired once a neighbour has stayed ahead for LagRounds. For Patience after
-	// edits have queued here or around, a repair would only add to that, and it is PatientRounds.
+	// An origin moves to another source once it has stood still for a round. That is LagRounds if its source has a
+	// queue, or for Patience after edits have queued here or around, and PatientRounds if it may be in that queue.
 	LagRounds, PatientRounds int
 	Patience                 time.Duration
-	// A gap of WideEdits is dealt among up to Sources neighbours, who together may be
-	// Window edits ahead of what has been delivered.
-	WideEdits, Window uint64
-	Sources           int
-	// About every Review the sources are chosen again. One that sends nothing for Stall is given up.
-	Review, Stall time.Duration
-	// A state delta is asked for if the gap is more than the store's records and DeltaEdits,
-	// or after ShortLogs logs have each held under a ShortShare-th of it.
-	DeltaEdits, ShortShare uint64
-	ShortLogs              int
+	// A gap of WideEdits at a link's start is an outage's. It comes as a state delta if it is also more than the store's
+	// records and DeltaEdits.
+	WideEdits, DeltaEdits uint64
 	// A gap of over ReplayEditsMax also comes as a state delta. A member flushes its store each time
 	// that edits fill its log, and a state delta bypasses the log. See FitLog.
 	ReplayEditsMax uint64
@@ -116,16 +116,18 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		LingerSaturated: min(125*ms, round/8),
 
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
+		HedgeShare: 0.02, HedgeBurst: 12_000,
 
-		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
+		Room: 32 << 20, RoomMin: 64 << 10,
+
+		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms, Stall: 3 * round,
 		Calm: 10 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
 
 		QueuedAfter: max(round*7/10, 500*ms), ThinFor: 300 * round, ThinRate: 4 << 20, SpareWait: 2 * round, SpareHops: 6,
 		Span: 10 * round,
 
 		LagRounds: 5, PatientRounds: 30, Patience: 3 * round,
-		WideEdits: 25_000, Window: 32_000, Sources: 4, Review: 2 * round, Stall: 3 * round,
-		DeltaEdits: 100_000, ShortShare: 16, ShortLogs: 3, ReplayEditsMax: math.MaxUint64,
+		WideEdits: 25_000, DeltaEdits: 100_000, ReplayEditsMax: math.MaxUint64,
 
 		BacklogEdits: 2000, BacklogRate: 2000, BacklogRateMax: 11_000, BacklogSpread: 6 * round,
 	}
@@ -136,6 +138,9 @@ func (t *Tuning) FitLog(limit int64) {
 	const fills, editBytes = 2, 128
 	t.ReplayEditsMax = uint64(limit / editBytes * fills)
 }
+
+// FitParking gives the links no more room than this member has for parked edits, in bytes.
+func (t *Tuning) FitParking(bytes int64) { t.Room = min(t.Room, uint64(bytes)) }
 
 // FixLinger sets the linger whatever the load. A link sends nothing while it lingers, so the linger is held to a busy link's
 // heartbeat. A longer one would make a sound link seem quiet, and would add to the rounds of every hop.

@@ -1,11 +1,6 @@
 package protocol
 
-import (
-	"cmp"
-	"slices"
-
-	"depotledger.example/depot/internal/causal"
-)
+import "depotledger.example/depot/internal/causal"
 
 // A Peer is the other end of a link, as the Core sees it.
 type Peer struct {
@@ -44,12 +39,23 @@ func (c *Core) Outlet() causal.MemberID { return c.outlet.peer }
 // Route returns the route to a member, if there is one.
 func (c *Core) Route(member causal.MemberID) (Route, bool) { return c.routes.To(member) }
 
-// Replaying returns the main source of the replay in progress, and its edits. The source is zero if there is none.
+// Replaying returns the main source of the catch-up in progress, and its edits. The source is zero if there is none.
 func (c *Core) Replaying() (source causal.MemberID, done, total uint64) {
-	p := c.repair.replay
-	if p == nil {
+	if r := &c.repair; !c.CatchingUp() || r.delta.running || len(r.long) > 0 {
 		return 0, 0, 0
 	}
-	main := slices.MaxFunc(p.shares, func(a, b share) int { return cmp.Compare(a.edits, b.edits) })
-	return main.peer, p.edits - c.repair.clock().Lacks(p.gap), p.edits
+	clock, owed, shares := c.repair.clock(), causal.Clock{}, map[causal.MemberID]uint64{}
+	for _, l := range c.links {
+		if c.serves(l) {
+			owed.Join(l.ahead)
+		}
+	}
+	for _, d := range owed.Beyond(clock).Dots() {
+		if via := c.source(d.Origin.Member()); c.link(via) != nil {
+			if shares[via] += d.Counter - clock[d.Origin]; shares[via] > shares[source] {
+				source = via
+			}
+		}
+	}
+	return source, c.moves.edits, c.moves.edits + clock.Lacks(owed)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replica/replicatest"
+	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
@@ -53,14 +55,14 @@ func BenchmarkRelay(b *testing.B) {
 	replicatest.Must(b, err)
 	defer r.Close()
 	var turns Turns
-	var lanes [links]*Live
+	var lanes [links]*Lane
 	for i := range lanes {
 		members := map[causal.MemberID]causal.Clock{}
 		for m := 2 + i; m < 602; m += links {
 			members[causal.MemberID(m)] = causal.Clock{}
 		}
-		lanes[i] = NewLive(r, turns.For(causal.MemberID(2+i)))
-		lanes[i].Subscribe(members, false)
+		lanes[i] = NewLane(Options{Replica: r, Turn: turns.For(causal.MemberID(2 + i)), Read: new(atomic.Uint64)})
+		lanes[i].Obey(&protocol.Outbound{Cursors: members, Limits: protocol.Limits{Room: 1 << 40}})
 	}
 	frames, last := framesOfEdits(b.N, perFrame)
 	var decoder frame.Decoder
@@ -84,7 +86,9 @@ func BenchmarkRelay(b *testing.B) {
 
 	var relayed uint64
 	for _, lane := range lanes {
-		relayed += lane.sent
+		for origin := range r.Clock() {
+			relayed += lane.selection.Given(origin)
+		}
 	}
 	record, err := r.Store().Get(last.Key)
 	if err != nil || relayed != uint64(b.N) || !slices.ContainsFunc(record.Versions, func(v causal.Version) bool { return bytes.Equal(v.Value, last.Value) }) {

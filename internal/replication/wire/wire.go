@@ -19,7 +19,7 @@ import (
 
 // The kinds of frame. A connection's first frame says what it is for:
 //
-//	link      link (the caller's address) → proceed, the exchange of package fork, then messages and both lanes' edits, both ways
+//	link      link (the caller's address) → proceed, the exchange of package fork, then messages and edits, both ways
 //	transfer  transfer → proceed, ask → that exchange unless it is resumed, offer, proceed → (values, part)... , done
 //
 // Any request may get a refusal instead, and a ping may come at any time.
@@ -29,8 +29,8 @@ const (
 	KindRefusal
 	KindPing
 	KindMessage // a protocol.Message
-	KindEdits   // of the live lane
-	KindCatchUp // a subscription's ID, and edits of the catch-up lane
+	KindEdits   // a frame of batches
+	KindCatchUp // on link 3 only: a subscription's ID, and edits of its catch-up lane
 	KindSpool   // the same, for an endless subscription
 	KindEnd     // its ID, and whether it was refused
 	KindHolds   // an edit of the sender's own: is it on the peer's disk?

@@ -28,7 +28,9 @@ type crews struct {
 }
 
 func newCrews(f *fleet) crews {
-	return crews{f: f, shares: f.factors(f.Skew), edits: make([][]edit, f.Members), hot: make([][]dot, hotRecords)}
+	// A scaled edit is likelier to be hot, and what it replaces is as old.
+	records := int(hotRecords * min(1, 1/(hotShare*f.Scale)))
+	return crews{f: f, shares: f.factors(f.Skew), edits: make([][]edit, f.Members), hot: make([][]dot, records)}
 }
 
 func (c *crews) begin() {
@@ -62,8 +64,12 @@ func (c *crews) keepImporting(m *member) {
 }
 
 func (c *crews) keepEditing(m *member, every time.Duration) {
-	due := c.f.now + c.f.exponential(every)
-	if c.f.Split > 0 && due >= c.f.healedAt() {
+	wait := c.f.exponential(every)
+	if c.f.troubled() {
+		wait = scale(wait, 1/c.f.Surge)
+	}
+	due := c.f.now + wait
+	if c.f.Split > 0 && c.f.LoadOn == 0 && due >= c.f.healedAt() {
 		return
 	}
 	c.f.at(due, func() {
@@ -93,8 +99,8 @@ func (c *crews) save(m *member, due time.Duration) {
 func (c *crews) edit(m *member, followed *followed) dot {
 	f, r := c.f, &m.replica
 	e, made := edit{made: f.now, followed: followed}, dot{int32(m.index), r.has[m.index] + 1}
-	if f.rand.Float64() < hotShare {
-		versions := &c.hot[f.rand.IntN(hotRecords)]
+	if f.rand.Float64() < hotShare*f.Scale {
+		versions := &c.hot[f.rand.IntN(len(c.hot))]
 		for _, v := range slices.Backward(*versions) {
 			if r.covers(v) {
 				e.replaces = v

@@ -19,6 +19,8 @@ const (
 	settle = 2 * time.Second
 	// drain is the time that the last timed edit has to get everywhere.
 	drain = 1500 * time.Millisecond
+	// starvedSlowness is that of a member with a tenth of a core.
+	starvedSlowness = 10
 )
 
 // z99 is the 99th percentile of the standard normal distribution.
@@ -30,15 +32,16 @@ var epoch = time.Unix(1_800_000_000, 0)
 // A fleet is one run.
 type fleet struct {
 	Setting
-	tuning  protocol.Tuning
-	now     time.Duration
-	agenda  agenda
-	rand    *rand.Rand
-	ids     protocol.Members
-	members []*member
-	crews   crews
-	meter   meter
-	trace   tracer
+	tuning   protocol.Tuning
+	now      time.Duration
+	agenda   agenda
+	rand     *rand.Rand
+	ids      protocol.Members
+	members  []*member
+	crews    crews
+	meter    meter
+	recovery recovery
+	trace    tracer
 }
 
 // A tracer is told of every event that a core takes, and of what the core has decided.
@@ -53,8 +56,12 @@ func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) 
 	} else if min(tuning.Round, tuning.LingerMin, tuning.LingerMax, tuning.HedgeTick) <= 0 || tuning.FramesMax <= 0 {
 		return Result{}, errors.New("the round, the lingers, the hedge's tick and the frames a second must be above zero")
 	}
+	if s.Split+s.TroubleFor == 0 && !s.Restart {
+		s.LoadOn = 0
+	}
+	s, tuning = s.scaled(tuning)
 	f := &fleet{Setting: s, tuning: tuning, trace: trace, rand: rand.New(rand.NewPCG(s.Seed, 0))}
-	f.crews, f.meter = newCrews(f), meter{f: f}
+	f.crews, f.meter, f.recovery = newCrews(f), meter{f: f}, recovery{f: f}
 	slowness, stolen := f.factors(s.Slowest), f.factors(s.StolenSkew)
 	for i := range s.Members {
 		f.ids = append(f.ids, idOf(i))
@@ -68,7 +75,7 @@ func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) 
 	f.at(f.timedFrom(), f.meter.begin)
 	f.at(f.timedUntil(), f.meter.end)
 	f.planFaults()
-	for f.agenda.events[0].at <= f.timedUntil()+drain || f.meter.awaitsAgreement() {
+	for f.agenda.events[0].at <= f.timedUntil()+drain || f.meter.awaitsAgreement() || f.LoadOn > 0 && !f.recovery.done {
 		e := f.agenda.next()
 		f.now = e.at
 		e.do()
@@ -78,7 +85,7 @@ func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) 
 
 func (f *fleet) timedFrom() time.Duration  { return settle + f.Warmup }
 func (f *fleet) timedUntil() time.Duration { return f.timedFrom() + f.Duration }
-func (f *fleet) healedAt() time.Duration   { return f.timedUntil() + f.Split }
+func (f *fleet) healedAt() time.Duration   { return f.timedUntil() + max(f.Split, f.TroubleFor) }
 func (f *fleet) time() time.Time           { return epoch.Add(f.now) }
 
 // planFaults deals the faults out among the members, at most one to each.
@@ -88,21 +95,18 @@ func (f *fleet) planFaults() {
 		for _, i := range order[:n] {
 			f.members[i].faulty = true
 			f.at(begin, func() { leave(f.members[i]) })
-			f.at(begin+lasts, func() { comeBack(f.members[i]) })
+			if lasts != never {
+				f.at(begin+lasts, func() { comeBack(f.members[i]) })
+			}
 		}
 		order = order[n:]
 	}
-	deal(f.Away, 0, never, func(m *member) { m.cutOff(-1 - m.index) }, (*member).heal)
+	deal(f.Away, 0, never, func(m *member) { m.cutOff(-1 - m.index) }, nil)
 	cut := 0
 	deal(f.Cut, f.timedFrom()+f.CutAt, f.CutFor, func(m *member) { m.cutOff(1 + cut/f.Together); cut++ }, (*member).heal)
 	deal(f.Kill, f.timedFrom()+f.KillAt, f.KillFor, (*member).kill, (*member).restart)
-	if f.Split > 0 {
-		for _, i := range order[:len(order)/2] {
-			f.at(f.timedUntil(), func() { f.members[i].side = f.Members })
-			f.at(f.healedAt(), func() { f.members[i].side = 0 })
-		}
-		f.at(f.healedAt(), f.meter.lookForAgreement)
-	}
+	deal(f.Starved, 0, never, func(m *member) { m.starved, m.machine.slowness = true, m.machine.slowness*starvedSlowness }, nil)
+	f.planTrouble(order)
 }
 
 // A member has one origin, and both are known here by its index.

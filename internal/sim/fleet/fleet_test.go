@@ -20,7 +20,7 @@ const (
 	small = "--members=40 --away=0 --rate=4000 --warmup=2s --duration=2s --sample=100 "
 	// ideal has nothing but the links' delay and the linger.
 	ideal = "--loss=0 --outage-every=0 --stolen=0 --sync=1us --sync-p99=1us --edit-cost=0 --send-cost=0 --save-cost=0 --frame-cost=0 --entry-cost=0 --mbit=100000 "
-	// faults are long enough that links time out, and gaps are closed in the catch-up lane.
+	// faults are long enough that links time out, and members come back far behind.
 	faults = "--duration=14s --cut=2 --cut-for=8s --kill=4 --kill-for=8s --outage-every=1m "
 )
 

@@ -108,5 +108,5 @@ func (c *machine) review() (spare float64) {
 
 // sync runs a job once all that has been done so far is on the disk.
 func (c *machine) sync(then func()) {
-	c.f.at(c.freeAt+min(c.f.logNormal(c.f.Sync, c.f.SyncP99), stallMax), func() { c.run(then) })
+	c.f.at(c.freeAt+c.f.delayed(min(c.f.logNormal(c.f.Sync, c.f.SyncP99), stallMax)), func() { c.run(then) })
 }

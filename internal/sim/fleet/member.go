@@ -18,7 +18,7 @@ type member struct {
 	replica replica
 	writer  writer
 
-	receivedBytes uint64 // by all its links. Without that, a member that falls behind takes its line for thin
+	receivedBytes uint64 // by all its links
 
 	core    *protocol.Core // nil while it is not running
 	began   time.Duration
@@ -27,7 +27,8 @@ type member struct {
 	dialing []bool
 	side    int // of a cut: only members on the same side reach each other
 
-	faulty  bool     // some fault is planned for it
+	faulty  bool // some fault is planned for it
+	starved bool
 	absence *absence // nil until then
 }
 
@@ -54,13 +55,18 @@ func (m *member) start() {
 }
 
 func (m *member) kill() {
+	m.stop()
+	m.f.meter.left(m)
+}
+
+func (m *member) stop() {
 	for len(m.links) > 0 {
 		m.links[0].close()
 	}
 	m.core = nil
 	m.replica.dropParked()
+	m.replica.spool, m.replica.synced = nil, m.replica.has[m.index]
 	clear(m.dialing)
-	m.f.meter.left(m)
 }
 
 func (m *member) restart() {
@@ -128,6 +134,9 @@ func (m *member) step(e protocol.Event) {
 	}
 	for _, peer := range slices.Concat(r.Close, r.Abort) {
 		m.drop(m.ends[indexOf(peer)])
+	}
+	if d := r.StartDelta; d != nil {
+		m.doAt(m.f.now, func() { m.takeDelta(m.f.members[indexOf(d.Peer)]) })
 	}
 	if len(r.RaiseWatermark) > 0 {
 		m.replica.watermark = m.replica.watermark.Clone()
@@ -233,25 +242,29 @@ func (m *member) hear(e *end, p *packet) {
 		m.machine.charge(f.EntryCost * time.Duration(entries(p.message)))
 		m.step(protocol.Received{Peer: peer, Message: *p.message})
 	}
-	if len(p.spans) > 0 || p.id != 0 {
-		edits, duplicates := m.replica.receive(p.spans)
-		f.meter.received(m, edits, duplicates)
-		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(edits-duplicates) + f.SendCost*time.Duration(duplicates))
-		m.step(protocol.Applied{Peer: peer, ID: p.id, Batches: edits, Edits: edits, Bytes: edits * f.EditBytes})
+	if len(p.spans) == 0 {
+		return
 	}
-	if p.last {
-		m.step(protocol.StreamEnded{Peer: peer, ID: p.id, Refused: p.refused})
+	got := tally{edits: p.edits()}
+	if m.replica.spool != nil {
+		m.replica.addToSpool(p.spans)
+		m.machine.charge(f.SendCost * time.Duration(got.edits))
+	} else {
+		got = m.replica.receive(p.spans)
+		f.meter.received(m, got.edits, got.duplicates)
+		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(got.edits-got.duplicates) + f.SendCost*time.Duration(got.duplicates))
 	}
+	m.step(protocol.Applied{
+		Peer: peer, Batches: got.edits, Edits: got.edits, Duplicates: got.duplicates, Dropped: got.dropped,
+		Bytes: got.edits * f.EditBytes, Cost: got.edits * f.creditCost(),
+	})
 }
 
 // entries counts what a message's bytes and its cost grow with.
 func entries(m *protocol.Message) int {
-	n := len(m.Distances) + len(m.Interests) + len(m.From)
+	n := len(m.Distances) + len(m.Interests) + len(m.From) + len(m.Delivered) + len(m.Short)
 	if s := m.Summary; s != nil {
 		n += len(s.Clock) + len(s.Watermark)
-	}
-	if s := m.Subscribe; s != nil {
-		n += len(s.From) + len(s.Until)
 	}
 	for _, r := range m.Reports {
 		n += 1 + r.Entries()

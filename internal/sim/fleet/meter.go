@@ -39,7 +39,8 @@ type Result struct {
 	// Behind counts the members that had come back, and were not level at the end.
 	Behind int
 	// Agreed runs from the healing of a split until the members with no fault are identical, or for agreementMax.
-	Agreed time.Duration
+	Agreed   time.Duration
+	Recovery Recovery
 }
 
 // A Straggler describes a member, and the share of edits that it was the last to show.
@@ -114,7 +115,7 @@ func (t *meter) begin() {
 
 // follow returns nil for an edit that is not in the sample.
 func (t *meter) follow(origin *member, due time.Duration) *followed {
-	if !t.timing || t.f.rand.Float64()*t.f.Rate >= t.f.Sample {
+	if !t.timing || origin.starved || t.f.rand.Float64()*t.f.Rate >= t.f.Sample {
 		return nil
 	}
 	t.followed = append(t.followed, &followed{origin: origin, due: due})
@@ -128,6 +129,9 @@ func (t *meter) saved(due time.Duration) {
 }
 
 func (t *meter) received(m *member, edits, duplicates int) {
+	if r := &t.f.recovery; !m.faulty {
+		r.edits, r.duplicates = r.edits+edits, r.duplicates+duplicates
+	}
 	if t.timing && !m.faulty {
 		t.intakes[intake{m.index, t.f.now.Truncate(time.Second)}] += edits
 		t.edits, t.duplicates = t.edits+edits, t.duplicates+duplicates
@@ -137,7 +141,7 @@ func (t *meter) received(m *member, edits, duplicates int) {
 // watch notes when a member shows an edit that it has delivered, which is once that is on its disk (R5).
 func (t *meter) watch(m *member, e *followed) {
 	m.machine.sync(func() {
-		if !m.absence.touches(e.due, t.f.now) && m.nic.mbit == t.f.Mbit {
+		if !m.absence.touches(e.due, t.f.now) && m.nic.mbit == t.f.Mbit && !m.starved {
 			e.latest, e.last = t.f.now, m
 			e.lastSeven[e.sightings%len(e.lastSeven)] = t.f.now
 			e.sightings++
@@ -177,13 +181,15 @@ func (t *meter) isLevel(m *member) bool {
 			return false
 		}
 	}
-	return m.core.Phase() == protocol.Live
+	return m.core.Phase() == protocol.Live && !m.core.CatchingUp()
 }
 
 // agreementMax is how long a run waits for agreement after a split: three times the bound.
 const agreementMax = time.Minute
 
-func (t *meter) awaitsAgreement() bool { return t.f.Split > 0 && t.result.Agreed == 0 }
+func (t *meter) awaitsAgreement() bool {
+	return t.f.Split > 0 && t.f.LoadOn == 0 && t.result.Agreed == 0
+}
 
 func (t *meter) lookForAgreement() {
 	const every = 100 * time.Millisecond
@@ -274,9 +280,9 @@ func (t *meter) finish() Result {
 		}
 	}
 	for _, edits := range t.intakes {
-		r.IntakeMax = max(r.IntakeMax, edits)
+		r.IntakeMax = max(r.IntakeMax, int(float64(edits)*t.f.Scale))
 	}
-	r.ButSix = timesOf(butSix)
+	r.ButSix, r.Recovery = timesOf(butSix), t.f.recovery.Recovery
 	r.Followed, r.Everywhere, r.Save, r.Level, r.Offline = len(everywhere), timesOf(everywhere), timesOf(t.saves), timesOf(level), timesOf(offline)
 	return r
 }

@@ -63,14 +63,17 @@ func (n *nic) review(f *fleet) {
 	n.repairRate, n.liveBefore = max(most/2, min(most, 1.25*most-live)), n.sent-n.repaired
 }
 
+// spendOnRepair uses up some of the rate for catch-up.
+func (n *nic) spendOnRepair(f *fleet, bytes int) {
+	n.repaired += int64(bytes)
+	n.repairFreeAt = max(n.repairFreeAt, f.now) + scale(time.Second, float64(bytes)/n.repairRate)
+}
+
 // A packet is one write to a connection. With nothing in it, it is a ping.
 type packet struct {
 	message *protocol.Message
 	spans   []span
-	// id names a subscription in the catch-up lane, which last ends.
-	id            uint64
-	last, refused bool
-	bytes         int // on the wire, once it is sent
+	bytes   int // on the wire, once it is sent
 }
 
 func (p *packet) edits() (n int) {
@@ -88,7 +91,7 @@ type end struct {
 	roundTrip time.Duration
 	carried   protocol.Traffic
 
-	lanes
+	lane
 	sentAt time.Duration
 	// arrivesAt is when the last write reaches the far member. None may pass it, which is how one lost packet holds up the rest.
 	arrivesAt time.Duration
@@ -159,7 +162,7 @@ func (e *end) send(p *packet) int {
 	p.bytes, e.carried.Sent = bytes, e.carried.Sent+uint64(bytes)
 	m.nic.sent, m.nic.frames = m.nic.sent+int64(bytes), m.nic.frames+1
 	m.nic.upFreeAt = max(m.nic.upFreeAt, m.machine.freeAt) + m.nic.takes(bytes)
-	e.arrivesAt = max(e.arrivesAt, m.nic.upFreeAt+e.roundTrip/2+e.stall(packets, idle))
+	e.arrivesAt = max(e.arrivesAt, m.nic.upFreeAt+f.delayed(e.roundTrip/2)+e.stall(packets, idle))
 	f.at(e.arrivesAt, func() { e.far.arrive(p) })
 	return bytes
 }

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"math"
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
@@ -11,14 +10,19 @@ import (
 // A span is some consecutive edits of one origin: those after from, up to until.
 type span struct{ origin, from, until int32 }
 
-// A replica counts each origin's edits, and delivers them by R3. It outlasts a kill, and its log and its parking have no limit.
+// A replica counts each origin's edits, and delivers them by R3. It outlasts a kill.
 type replica struct {
 	m *member
 	// has counts what is delivered, and received that and what is parked behind it.
 	has, received []int32
-	parked        []int32   // origins
-	synced        int32     // own edits
-	past          [][]int32 // has, in the last few rounds
+	parked        []int32 // origins
+	synced        int32   // own edits
+	parkedEdits   int
+	spool         []int32 // nil unless a state delta is on its way
+
+	// The log lacks what the replica had in the oldest of its past rounds, and what state deltas have brought.
+	past  [][]int32
+	holes [][]span // by origin
 
 	clock, watermark causal.Clock
 	clocked          []int32 // has, as far as clock shows it
@@ -26,7 +30,8 @@ type replica struct {
 
 func newReplica(m *member) replica {
 	n := m.f.Members
-	return replica{m: m, has: make([]int32, n), received: make([]int32, n), clocked: make([]int32, n), clock: causal.Clock{}, watermark: causal.Clock{}}
+	return replica{m: m, has: make([]int32, n), received: make([]int32, n), clocked: make([]int32, n), holes: make([][]span, n), past: [][]int32{make([]int32, n)},
+		clock: causal.Clock{}, watermark: causal.Clock{}}
 }
 
 func (r *replica) covers(d dot) bool { return r.has[d.origin] >= d.counter }
@@ -39,27 +44,66 @@ func (r *replica) sendable(origin int32) int32 {
 	return r.has[origin]
 }
 
-// noteRound remembers what the replica had, for as long as the live lane can go back in its log (see package stream).
+// noteRound drops the oldest rounds of the log, if that is too long.
 func (r *replica) noteRound() {
-	const rewindEdits = 200_000
-	f := r.m.f
-	rounds := 1 + int(rewindEdits/f.Rate/f.tuning.Round.Seconds())
-	r.past = append(r.past[max(0, len(r.past)+1-rounds):], slices.Clone(r.has))
+	if r.m.f.LogEdits == 0 {
+		return
+	}
+	logged := func(since []int32) (edits int) {
+		for origin, from := range since {
+			edits += int(r.has[origin] - from)
+			for _, hole := range r.holes[origin] {
+				edits -= int(max(0, hole.until-max(hole.from, from)))
+			}
+		}
+		return edits
+	}
+	for r.past = append(r.past, slices.Clone(r.has)); logged(r.past[0]) > r.m.f.LogEdits; {
+		r.past = r.past[1:]
+	}
 }
 
-// isRecent reports whether the live lane can serve a peer that has so many of an origin's edits.
-func (r *replica) isRecent(origin int, has int32) bool { return has >= r.past[0][origin] }
+// resumes returns after which of an origin's edits the log goes on, from so many. Own edits have a stream of their own.
+func (r *replica) resumes(origin, has int32) int32 {
+	if int(origin) == r.m.index {
+		return has
+	}
+	has = max(has, r.past[0][origin])
+	for _, hole := range r.holes[origin] {
+		if hole.from <= has && has < hole.until {
+			has = hole.until
+		}
+	}
+	return has
+}
 
-// receive takes in a frame. What follows a gap is dropped.
-func (r *replica) receive(spans []span) (edits, duplicates int) {
+func (r *replica) addToSpool(spans []span) {
 	for _, s := range spans {
-		edits += int(s.until - s.from)
+		if s.from <= r.spool[s.origin] {
+			r.spool[s.origin] = max(r.spool[s.origin], s.until)
+		}
+	}
+}
+
+// A tally says what became of a frame. Dropped edits count among the duplicates, since they must come again.
+type tally struct {
+	edits, duplicates int
+	dropped           bool
+}
+
+// receive takes in a frame. What follows a gap is dropped, and so is what the parking has no room for.
+func (r *replica) receive(spans []span) (got tally) {
+	room := int(r.m.f.tuning.Room) / r.m.f.creditCost()
+	for _, s := range spans {
+		got.edits += int(s.until - s.from)
 		received := r.received[s.origin]
-		if s.from > received {
+		wasParked := r.has[s.origin] < received
+		if s.from > received || wasParked && r.parkedEdits >= room {
+			got.duplicates, got.dropped = got.duplicates+int(s.until-s.from), true
 			continue
 		}
-		duplicates += int(min(s.until, received) - s.from)
-		wasParked := r.has[s.origin] < received
+		got.duplicates += int(min(s.until, received) - s.from)
+		r.parkedEdits += int(max(0, s.until-received))
 		if r.received[s.origin] = max(received, s.until); !wasParked && !r.deliver(s.origin) {
 			r.parked = append(r.parked, s.origin)
 		}
@@ -73,7 +117,7 @@ func (r *replica) receive(spans []span) (edits, duplicates int) {
 			return all
 		})
 	}
-	return edits, duplicates
+	return got
 }
 
 // deliver delivers an origin's edits until one must wait, and reports whether none has had to.
@@ -84,6 +128,7 @@ func (r *replica) deliver(origin int32) bool {
 			return false
 		}
 		r.has[origin]++
+		r.parkedEdits--
 		r.m.writer.offer(origin)
 		if e.followed != nil {
 			f.meter.watch(r.m, e.followed)
@@ -104,7 +149,7 @@ func (r *replica) blocked() (blocked []protocol.Blocked) {
 
 // dropParked forgets what was only in memory.
 func (r *replica) dropParked() {
-	r.parked = nil
+	r.parked, r.parkedEdits = nil, 0
 	copy(r.received, r.has)
 }
 
@@ -117,14 +162,27 @@ func (r *replica) current() causal.Clock {
 	return r.clock
 }
 
-// Inspect implements protocol.Replica, as do the next three.
+// Inspect implements protocol.Replica, as do the next four.
 func (r *replica) Inspect(look func(causal.Clock)) { look(r.current()) }
 
 func (r *replica) ClockOf(chosen func(causal.MemberID) bool) causal.Clock {
-	return r.current().Of(chosen)
+	clock := causal.Clock{}
+	for origin, counter := range r.has {
+		if counter > 0 && chosen(idOf(origin)) {
+			clock[originOf(origin)] = uint64(counter)
+		}
+	}
+	return clock
+}
+
+func (r *replica) Parked() causal.Clock {
+	parked := make(causal.Clock, len(r.parked))
+	for _, origin := range r.parked {
+		parked[originOf(int(origin))] = uint64(r.received[origin])
+	}
+	return parked
 }
 
 func (r *replica) Watermark() causal.Clock { return r.watermark }
 
-// Records is so many that a state delta is never worth while.
-func (r *replica) Records() uint64 { return math.MaxUint64 }
+func (r *replica) Records() uint64 { return r.m.f.Records }

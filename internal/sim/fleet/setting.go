@@ -3,6 +3,8 @@ package fleet
 import (
 	"errors"
 	"time"
+
+	"depotledger.example/depot/internal/replication/protocol"
 )
 
 // A Setting is all that a run depends on, apart from the protocol's tuning. Its tags
@@ -16,8 +18,10 @@ type Setting struct {
 	Duration time.Duration `default:"10s" help:"Timed load."`
 	Sample   float64       `default:"300" help:"Follow this many edits a second to every replica."`
 	Seed     uint64        `default:"1" help:"What all chance follows from."`
+	Scale    float64       `default:"1" help:"How many edits one modelled edit stands for. A run is then up to that many times quicker, and its latencies coarser."`
 
 	Faults   `embed:"" group:"Faults"`
+	Trouble  `embed:"" group:"Trouble after the timed load"`
 	Links    `embed:"" group:"Links"`
 	Machines `embed:"" group:"Machines"`
 }
@@ -35,7 +39,19 @@ type Faults struct {
 	Kill     int           `default:"0" help:"Members that are killed, and started again."`
 	KillAt   time.Duration `default:"1s" help:"When."`
 	KillFor  time.Duration `default:"20s" help:"For how long."`
-	Split    time.Duration `default:"0s" help:"After the timed load, split the cluster in halves for this long. The load stops as that heals."`
+	Starved  int           `default:"0" help:"Members that have a tenth of a core throughout. Edits are not timed to them, or from them."`
+}
+
+// Trouble befalls the whole fleet. Its kinds may be combined, and all end together.
+type Trouble struct {
+	Split      time.Duration `default:"0s" help:"Split the cluster in halves for this long."`
+	TroubleFor time.Duration `default:"0s" help:"How long the next four last."`
+	Surge      float64       `default:"1" help:"Multiply the rate by this."`
+	Down       float64       `default:"0" help:"Kill this share of the members."`
+	Delay      float64       `default:"1" help:"Multiply every round trip and sync by this."`
+	SlowRelays int           `default:"0" help:"Leave so many members a tenth of a core."`
+	Restart    bool          `help:"Restart every member together, as the trouble ends."`
+	LoadOn     time.Duration `default:"2m" help:"Keep the load on for at most this long afterwards, until no member is a second behind. With 0 it stops as a split heals, and the run waits for agreement."`
 }
 
 // Links describes the network.
@@ -61,8 +77,13 @@ type Machines struct {
 	SaveCost  time.Duration `default:"600us" help:"To read and save an edit of the member's own, with its client's share."`
 	FrameCost time.Duration `default:"60us" help:"To send a frame, and again to receive it."`
 	ScanCost  time.Duration `default:"20ns" help:"For each link to pass over an edit in the log."`
+	ReadCost  time.Duration `default:"1300ns" help:"To find and read an edit that was not sent as it came."`
 	EntryCost time.Duration `default:"200ns" help:"For each entry of a control message."`
 	Slowest   float64       `default:"2" help:"How many times as long as the median the slowest machine takes."`
+
+	LogEdits  int     `default:"0" help:"How many of other members' edits a log holds. 0 is all."`
+	Records   uint64  `default:"40000000" help:"Records in the store. A longer gap comes as a state delta."`
+	DeltaRate float64 `default:"40000" help:"Edits a second that a state delta makes up for."`
 
 	Compaction      float64       `default:"0.33" help:"The share of the core that flushes and compaction take while they run."`
 	CompactionCost  time.Duration `default:"3us" help:"Their work for each edit."`
@@ -78,18 +99,42 @@ type Machines struct {
 
 func (s Setting) check() error {
 	switch {
-	case s.Members < 2 || min(s.Away, s.Cut, s.Kill) < 0 || s.Away+s.Cut+s.Kill >= s.Members:
+	case s.Members < 2 || min(s.Away, s.Cut, s.Kill, s.Starved, s.SlowRelays) < 0 || s.Away+s.Cut+s.Kill+s.Starved+s.SlowRelays >= s.Members:
 		return errors.New("a run needs at least 2 members, and one that no fault touches")
 	case min(s.NAT, s.Thin, s.Bulk) < 0 || max(s.NAT, s.Away+s.Cut+s.Kill+s.Thin) >= s.Members:
 		return errors.New("a run needs a member that can be called, and a sound one on a full line")
-	case min(s.Rate, s.Sample, s.Mbit, s.ThinMbit, s.RepairMbit) <= 0 || min(s.PacketBytes, s.EditBytes, s.Together) <= 0:
+	case min(s.Rate, s.Sample, s.Mbit, s.ThinMbit, s.RepairMbit, s.Surge, s.Delay, s.DeltaRate) <= 0 || min(s.PacketBytes, s.EditBytes, s.Together) <= 0:
 		return errors.New("rates and sizes must be above zero")
-	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor, s.KillAt, s.KillFor, s.Backlog, s.Split, s.FirstCall, s.OutageEvery) < 0:
+	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor, s.KillAt, s.KillFor, s.Backlog, s.Split, s.TroubleFor, s.LoadOn, s.FirstCall, s.OutageEvery) < 0:
 		return errors.New("times must be above zero")
-	case min(s.Skew, s.Slowest, s.StolenSkew) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync:
+	case min(s.Scale, s.Skew, s.Slowest, s.StolenSkew) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync:
 		return errors.New("the worst of anything cannot be better than its median")
-	case min(s.Loss, s.Stolen, s.Compaction) < 0 || max(s.Loss/100, s.Stolen*s.StolenSkew, s.Compaction) >= 1:
+	case min(s.Loss, s.Stolen, s.Compaction, s.Down) < 0 || max(s.Down, s.Loss/100, s.Stolen*s.StolenSkew, s.Compaction) >= 1:
 		return errors.New("shares must be from zero to less than the whole")
 	}
 	return nil
 }
+
+// scaled returns the setting and the tuning in modelled edits.
+func (s Setting) scaled(t protocol.Tuning) (Setting, protocol.Tuning) {
+	if s.Scale == 1 {
+		return s, t
+	}
+	for _, cost := range []*time.Duration{&s.EditCost, &s.SendCost, &s.SaveCost, &s.ScanCost, &s.ReadCost, &s.CompactionCost} {
+		*cost = scale(*cost, s.Scale)
+	}
+	for _, rate := range []*float64{&s.Rate, &s.DeltaRate, &t.NarrowRate, &t.BacklogRate, &t.BacklogRateMax} {
+		*rate /= s.Scale
+	}
+	for _, edits := range []*int{&s.LogEdits, &s.Bulk, &t.HeavyEdits, &t.HedgeBurst} {
+		*edits = int(float64(*edits) / s.Scale)
+	}
+	for _, edits := range []*uint64{&s.Records, &t.DeltaEdits, &t.WideEdits, &t.BacklogEdits} {
+		*edits = uint64(float64(*edits) / s.Scale)
+	}
+	s.EditBytes = int(float64(s.EditBytes) * s.Scale)
+	return s, t
+}
+
+// creditCost is what an edit takes of a link's credit, and of the parking. It is about twice as long there as in a frame.
+func (s Setting) creditCost() int { return 2*s.EditBytes + int(protocol.BatchOverhead*s.Scale) }

@@ -161,9 +161,9 @@ func (p *play) watchWatermarks() {
 	}
 }
 
-// settle ends every fault, and demands convergence and then trimming.
+// settle ends every fault, and demands convergence, for some seeds with the load still on, and then trimming.
 func (p *play) settle() {
-	p.Note("faults and writes stop")
+	p.Note("faults stop")
 	p.noteExpiries()
 	p.Heal()
 	for i, a := range p.Members {
@@ -181,7 +181,8 @@ func (p *play) settle() {
 		p.reverts.salvage(members)
 	}
 	began, repaired := time.Now(), p.repairBytes()
-	for withheld := time.Duration(0); !p.converged(members); {
+	load := p.afterload(members)
+	for withheld := time.Duration(0); load.goesOn() || !p.converged(members); {
 		p.step(p.Config.Round / 4)
 		p.watchLocality()
 		if p.vouch(members) {

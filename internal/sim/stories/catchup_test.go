@@ -2,18 +2,12 @@ package stories
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"depotledger.example/depot/internal/budget"
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/protocol"
-	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -91,35 +85,5 @@ func playGroupsReturn(t *testing.T, heal func(c *sim.Cluster, stayed, away []*si
 		rounds := arrives(2*turns*editsEach - 1)
 		check(c, rounds > 2 && rounds < 7, "the backlogs took %.1f rounds", rounds)
 		c.Converge()
-	})
-}
-
-// Nearly all that is asked for follows an edit that the subscriber cannot deliver, and the rest is at the log's end.
-func TestALogThatCanGiveLittleOfAGapIsNotSearchedToItsEnd(t *testing.T) {
-	t.Parallel()
-	sim.Run(t, sim.Config{Members: 4, Memory: 256 << 20, LogLimit: 256 << 20}, func(c *sim.Cluster) {
-		const edits, batchEdits = 120_000, 200
-		a, b, other := abc(c)
-		c.Members[3].PowerCut() // so that nothing is trimmed
-		other.Put(wagon, "x", causal.Context{})
-		c.Converge()
-		a.Put(wagon, "y", a.Get(wagon).Context)
-		for i := range edits / batchEdits {
-			writeEmpty(a, fmt.Sprint(i), batchEdits)
-		}
-		c.Converge()
-		b.Put(wagon, "z", causal.Context{})
-
-		source := b.Node().Replica()
-		until := source.Clock()
-		delete(until, other.Node().Replica().Origin())
-		var read atomic.Uint64
-		replay := stream.NewCatchUp(&protocol.Subscription{From: causal.Clock{}, Until: until}, stream.Options{
-			Replica: source, Round: c.Config.Round, Bandwidth: budget.NewBandwidth(1 << 30), Read: &read, Send: func([]byte) error { return nil },
-			Turn: stream.NewTurns(c.Config.Round).For(a.ID),
-		})
-		replay.Grant(math.MaxUint64)
-		c.Must(replay.Serve(c.T.Context()))
-		check(c, read.Load() > 0 && read.Load() < edits, "it read %d edits", read.Load())
 	})
 }

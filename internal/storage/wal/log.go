@@ -133,10 +133,10 @@ type Log struct {
 	firstUnproven causal.Table[uint64] // see LeaveOutUnproven; it never changes
 
 	mu                    sync.Mutex
-	tail                  tail                    // ends at head, and has every unwritten entry
-	origins               causal.Table[originLog] // is empty in a Scratch log, whose counters may be in any order
-	unwritten             int64                   // counts an own entry twice
-	ownHead               uint64                  // the own stream's last position, written or not
+	tail                  tail // ends at head, and has every unwritten entry
+	origins               causal.Table[originLog]
+	unwritten             int64  // counts an own entry twice
+	ownHead               uint64 // the own stream's last position, written or not
 	head, written, synced uint64
 	firstUnsynced         causal.Table[uint64] // among the entries that are written and not synced
 	syncing, syncWanted   uint64               // how far the last sync to begin goes, and the next must
@@ -271,7 +271,7 @@ func (l *Log) Append(entries ...Entry) uint64 {
 			e.twin, l.unwritten = l.ownHead, l.unwritten+e.size()
 		}
 		l.tail.add(e)
-		if !e.Hole() && !l.opts.Scratch {
+		if !e.Hole() {
 			l.origins.At(e.First.Origin).add(Run{e.First.Counter - 1, e.Last().Counter}, e.Position)
 		}
 		l.unwritten, l.granted = l.unwritten+e.size(), max(0, l.granted-e.size()*3/2)

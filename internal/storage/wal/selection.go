@@ -47,7 +47,8 @@ type Selection struct {
 	// While it reads files, it keeps the last packed page for its memory, and unpacks batches at the end of plain.
 	spent page
 	plain []byte
-	idle  int // pages from memory since the last from a file
+	idle  int    // pages from memory since the last from a file
+	read  uint64 // entries, from files
 }
 
 // An originCursor is one origin's place in a Selection.
@@ -136,6 +137,12 @@ func (s *Selection) Given(o causal.Origin) uint64 {
 func (s *Selection) Gaps() (gaps []causal.Dot) {
 	gaps, s.gaps = s.gaps, nil
 	return gaps
+}
+
+// TakeRead returns how many entries have been read from files since the last call.
+func (s *Selection) TakeRead() (entries uint64) {
+	entries, s.read = s.read, 0
+	return entries
 }
 
 // AwaitsSync returns the position up to which the log must be synced before an own edit is yielded, or zero.
@@ -309,6 +316,7 @@ func (s *Selection) turnPage() (cost int, atEnd bool, err error) {
 	} else if err != nil {
 		s.stopAtUnreadable()
 	}
+	s.read += uint64(len(s.page.origins))
 	s.sawDamage = s.sawDamage || s.page.damaged
 	return readCost, false, err
 }

@@ -1,0 +1,68 @@
+package delta
+
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/storage/wal"
+)
+
+// A spoolReader reads a spool in an order that does not overfill the replica's parking.
+type spoolReader struct {
+	spool     *spool
+	replica   *replica.Replica
+	selection *wal.Selection
+	wanted    map[causal.Origin]bool
+	credit    protocol.Credit
+	held      map[causal.Origin]bool // for want of credit
+}
+
+func newSpoolReader(s *spool, r *replica.Replica) *spoolReader {
+	reader := &spoolReader{
+		spool: s, replica: r, selection: s.log.Select(nil), wanted: map[causal.Origin]bool{}, held: map[causal.Origin]bool{},
+	}
+	reader.credit.Obey(protocol.Limits{Room: uint64(r.ParkingRoom())})
+	reader.wantNew()
+	return reader
+}
+
+// wantNew places a cursor for each origin that has none, and reports whether there was any.
+func (r *spoolReader) wantNew() (found bool) {
+	for origin, runs := range r.spool.log.Held() {
+		if !r.wanted[origin] {
+			r.selection.Want(origin, runs[0].After, wal.Endless)
+			r.wanted[origin], found = true, true
+		}
+	}
+	return found
+}
+
+// next returns about so many bytes of batches. With more set it should be called again, even if it has returned none.
+func (r *spoolReader) next(bytes int) (batches [][]byte, more bool, err error) {
+	if len(r.held) > 0 {
+		r.release()
+	}
+	entries, more, err := r.selection.Next(bytes)
+	for _, e := range entries {
+		batches = append(batches, e.Batch)
+		origin := e.First.Origin
+		if r.credit.Spend(e.First, e.Last().Counter, len(e.Batch)+protocol.BatchOverhead); !r.credit.Allows(origin) {
+			r.held[origin] = true
+			r.selection.Allow(origin, r.selection.Given(origin))
+		}
+	}
+	return batches, (len(r.held) > 0 || !more) && r.wantNew() || more, err
+}
+
+// release gives credit for what has been delivered.
+func (r *spoolReader) release() {
+	for origin, counter := range r.replica.Clock() {
+		r.credit.Acknowledge(causal.Dot{Origin: origin, Counter: counter})
+	}
+	for origin := range r.held {
+		if r.credit.Allows(origin) {
+			delete(r.held, origin)
+			r.selection.Allow(origin, wal.Endless)
+		}
+	}
+}

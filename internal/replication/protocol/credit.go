@@ -1,0 +1,156 @@
+package protocol
+
+import (
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+)
+
+// This file is credit: nothing is sent without room for it. See journal/cursors-and-credit.md.
+//
+// A subscriber divides its parking among its links, and tells each its Room. It acknowledges edits once they are
+// delivered, so a sender's unacknowledged edits are those on their way and those that are parked (R3).
+//
+// The origins of a link share its room, and each stops at a multiple of what is still free. So one origin can use most
+// of it, and origins that are parked always leave some for the others. An origin with nothing unacknowledged may always
+// send one batch. Dependencies form no cycle, so credit cannot deadlock, as it could if whole links stopped.
+
+const (
+	// freeMultiple lets a lone origin use four fifths of the room.
+	freeMultiple = 4
+	// acksPerRoom is how often a subscriber acknowledges while a room's worth of edits comes.
+	acksPerRoom = 8
+	// BatchOverhead is what a parked batch takes beyond its bytes. Its cost in credit is both.
+	BatchOverhead = 64
+)
+
+// Credit is a sender's account of one link: what each origin may still send. The zero value has no limit.
+type Credit struct {
+	room, used int64
+	accounts   causal.Table[account]
+
+	// A replay is held to pace edits a second, and has used that up until pacedUntil.
+	pace       uint64
+	pacedUntil time.Time
+}
+
+// An account is one origin's unacknowledged edits: those after acked, up to sent.
+type account struct {
+	acked, sent uint64
+	cost        int64
+}
+
+// Obey takes the limits in the subscriber's latest status.
+func (c *Credit) Obey(l Limits) { c.room, c.pace = int64(l.Room), l.Pace }
+
+// Spend notes that an origin's edits have been sent, from first to last.
+func (c *Credit) Spend(first causal.Dot, last uint64, cost int) {
+	if c.room == 0 {
+		return
+	}
+	a := c.accounts.At(first.Origin)
+	if a.cost == 0 {
+		a.acked = first.Counter - 1
+	}
+	a.sent, a.cost, c.used = last, a.cost+int64(cost), c.used+int64(cost)
+}
+
+// Acknowledge frees the room of an origin's edits up to a dot. It takes them to be of one size.
+func (c *Credit) Acknowledge(d causal.Dot) {
+	if a := c.accounts.Get(d.Origin); a.cost > 0 && d.Counter > a.acked {
+		left := int64(float64(a.cost) * float64(a.sent-min(a.sent, d.Counter)) / float64(a.sent-a.acked))
+		*c.accounts.At(d.Origin), c.used = account{d.Counter, a.sent, left}, c.used-(a.cost-left)
+	}
+}
+
+// Forget frees the room of the chosen members, whose subscriptions have ended or begun again.
+func (c *Credit) Forget(chosen func(causal.MemberID) bool) {
+	var kept causal.Table[account]
+	for origin, a := range c.accounts.All {
+		if chosen(origin.Member()) {
+			c.used -= a.cost
+		} else if a.cost > 0 {
+			*kept.At(origin) = a
+		}
+	}
+	c.accounts = kept
+}
+
+// Allows reports whether there is room for an origin's next batch.
+func (c *Credit) Allows(origin causal.Origin) bool {
+	if c.room == 0 || c.used < c.room/2 {
+		return true
+	}
+	cost := c.accounts.Get(origin).cost
+	return cost == 0 || cost < freeMultiple*(c.room-c.used)
+}
+
+// Replayed notes that so many edits of a replay have been sent, and returns when the next may be.
+func (c *Credit) Replayed(now time.Time, edits int) time.Time {
+	const slack = 100 * time.Millisecond // a sender that lingers wakes late, and makes up for it
+	if c.pace == 0 {
+		return now
+	}
+	if earliest := now.Add(-slack); c.pacedUntil.Before(earliest) {
+		c.pacedUntil = earliest
+	}
+	c.pacedUntil = c.pacedUntil.Add(time.Duration(edits) * time.Second / time.Duration(c.pace))
+	return c.pacedUntil
+}
+
+// NoteOwes is told what a link's writer has last said in Message.Owes.
+func (c *Core) NoteOwes(peer causal.MemberID, owes bool) {
+	if l := c.link(peer); l != nil {
+		l.isOwed = owes
+	}
+}
+
+// limitsFor returns what a link may send to this member.
+func (c *Core) limitsFor(l *link) Limits {
+	if c.repair.spooling() { // which has room for everything, in any order
+		return Limits{NoReplay: c.status.NoReplay}
+	}
+	return Limits{Room: c.room(), Pace: l.backlog.pace(), NoReplay: c.status.NoReplay}
+}
+
+func (c *Core) room() uint64 {
+	return max(c.RoomMin, c.Room/uint64(max(1, len(c.dialer.neighbours))))
+}
+
+// acks is what a subscriber has acknowledged on one link.
+type acks struct {
+	told causal.Clock
+	cost uint64 // of the batches that have come since
+	due  bool
+}
+
+// noteApplied makes acknowledgements due. Any frame may free parked edits, and so the room of any link that waits for it.
+// And a source that a hedge has overtaken must soon know how far this member has got, or it would send it all again.
+func (c *Core) noteApplied(from *link, cost int) {
+	from.acks.cost += uint64(cost)
+	for _, l := range c.links {
+		if l.owes || l.overtaken || l == from && l.acks.cost >= c.room()/acksPerRoom {
+			l.acks.due, l.woken = true, true
+		}
+	}
+}
+
+// takeAcks tells the peer what has been delivered of the members that it sends.
+func (c *Core) takeAcks(l *link, m *Message) {
+	if !l.acks.due || c.repair.spooling() {
+		return
+	}
+	clock := c.Replica.ClockOf(func(member causal.MemberID) bool { return l.subscribed[member].edits })
+	m.Delivered, l.acks = clock.Beyond(l.acks.told).Dots(), acks{told: clock}
+}
+
+// hearAcks keeps a peer's acknowledgements for the link's writer. It reports false if they name too many origins.
+func (l *link) hearAcks(delivered []causal.Dot) bool {
+	for _, d := range delivered {
+		if l.woken = true; l.owed.Delivered == nil {
+			l.owed.Delivered = causal.Clock{}
+		}
+		l.owed.Delivered.Raise(d)
+	}
+	return len(l.owed.Delivered) <= originsMax
+}
