@@ -35,6 +35,7 @@ So it can tell in memory that a key has had no such edit beyond a reference. If 
 The origin checks that before it names the reference, and each receiver checks it again. If both pass, both had the same rows, since equal clocks mean equal data (R33). Otherwise the receiver reads, as it always did.
 
 - **Any kind of field is covered,** since the origin sends the result: compound indexes, sets, counters, `$max` and `$min`, and conflicts that the origin has. A document with a ban or a remaking is left to a read, as are rows of over 512 bytes.
+- **An edge's write gets its terms from its home,** which merges the document before and after. So does a salvage's edit. A remaking gets none.
 - **What an index stores has not changed,** and nor have queries. Release 3.0 opens the folder, and nothing is built again in either direction.
 - **Terms are only in the log.** No record keeps them, so they go when the log is trimmed.
 - **An edit that changes no index** carries a hash of its origin's declarations. A frame writes a repeat of that as one byte.

@@ -10,7 +10,7 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// One step of a census reads so many entries. Each takes a few milliseconds, or a thousandth of censusRest.
+// One step of a census reads so many entries. Each takes up to 10 ms, or a 400th of censusRest.
 const stepTombstones, stepDocuments = 32 << 10, 4 << 10
 
 // Tombstones returns how many tombstones are still kept. Once there are hundreds, the answer may be some seconds old,

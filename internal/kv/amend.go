@@ -30,7 +30,7 @@ func (db *DB) WriteBatch(ctx context.Context, arrived timegap.Gaps, b *causal.Ba
 	defer db.eng.Leave()
 	keys := make([]string, len(b.Edits))
 	for i := range keys {
-		keys[i], b.Edits[i].Terms = b.Edits[i].Key, nil // a salvage may have copied them from another edit
+		keys[i] = b.Edits[i].Key
 	}
 	// A write that was drafted under a key's lock must be this origin's next edit
 	// of the key, or the context of its answer would cover this batch's too.
@@ -40,8 +40,12 @@ func (db *DB) WriteBatch(ctx context.Context, arrived timegap.Gaps, b *causal.Ba
 		}
 		defer db.wideKeys.unlock(key)
 	}
+	described := db.describeTerms(b)
 	_, err := db.eng.Write(ctx, engine.Write{
-		Key: keys[0], Arrived: arrived, Draft: func(causal.Dot, *causal.Frontier) (*causal.Batch, error) { return b, check() },
+		Key: keys[0], Arrived: arrived, Draft: func(_ causal.Dot, f *causal.Frontier) (*causal.Batch, error) {
+			db.sealDescribed(b, described, f)
+			return b, check()
+		},
 	})
 	return err
 }

@@ -27,7 +27,7 @@ var usualTuning = tuning{spread: 2 * time.Second, editsPerOrigin: 8}
 const referenceOriginsMax = 16 << 10
 
 // An Annotator gives terms to the edits of an origin. It is a kv.Annotator.
-// Draft is safe for concurrent use. The other methods need the lock that puts the origin's replica's edits in order.
+// Note and Seal need the lock that puts the origin's replica's edits in order.
 //
 // It has a window of its own, since the indexes may be far behind the log. If an origin's terms depended on those,
 // then indexes that had once fallen behind everywhere would get no terms with which to catch up.
@@ -96,10 +96,40 @@ func (a *Annotator) Note(b *causal.Batch) {
 // forget comes before records change without edits.
 func (a *Annotator) forget() { a.window.reset(a.window.catalog) }
 
+// catalogOf returns the catalog, or nil if a key's edits get no terms. It is safe for concurrent use.
+func (a *Annotator) catalogOf(key string) *catalog {
+	if c := a.catalog.Load(); c != nil && c.holds(key) && a.enabled() {
+		return c
+	}
+	return nil
+}
+
+// Wants reports whether a key's edits get terms.
+func (a *Annotator) Wants(key string) bool { return a.catalogOf(key) != nil }
+
+// Describe returns the terms that Draft would have given an edit, such as an edge's write.
+func (a *Annotator) Describe(made *causal.Edit, patch []byte, documents func() (_, _ *document.Document, ok bool)) []byte {
+	c, e := a.catalogOf(made.Key), edit{Edit: made}
+	if c == nil {
+		return nil
+	} else if e.parse(patch, false, c.names); e.opaque {
+		return nil
+	}
+	indexes := c.touched(made.Key, &e)
+	if indexes == 0 {
+		return c.id[:]
+	}
+	before, after, ok := documents()
+	if !ok || !before.Ordinary() || !after.Ordinary() {
+		return nil
+	}
+	return c.termsOf(indexes, c.rowsOf(before, indexes), c.rowsOf(after, indexes))
+}
+
 // Draft is doc.Prepare. Where the edit changes rows, its terms have the catalog's ID in place of a reference's.
 func (a *Annotator) Draft(key string, doc *document.Document, w document.Write) (document.Drafted, error) {
-	c := a.catalog.Load()
-	if c == nil || !c.holds(key) || !a.enabled() {
+	c := a.catalogOf(key)
+	if c == nil {
 		return doc.Prepare(w)
 	}
 	e := edit{Edit: new(causal.Edit)}

@@ -75,7 +75,7 @@ func (h *termsHistory) run(window int) {
 func (h *termsHistory) step() {
 	d, other := h.any(), h.any()
 	switch roll := h.random.IntN(1000); {
-	case roll < 400:
+	case roll < 340:
 		h.do(d, h.write)
 	case roll < 410:
 		h.do(d, h.amend)
@@ -165,13 +165,30 @@ func (h *termsHistory) write(d *depot) {
 	must(h.t, d.Failure())
 }
 
-// amend makes an edit as a salvage or an edge's home does, with no terms. It is given those of the last edit.
+// amend makes edits as a salvage or an edge's home does. They may be of one key, and one has the terms of some other edit.
 func (h *termsHistory) amend(d *depot) {
-	e := causal.Edit{Key: document.Prefix + h.key(), Value: fmt.Appendf(nil, `{"a":%d}`, h.random.IntN(3))}
+	var edits []causal.Edit
+	for range 1 + h.random.IntN(2) {
+		key, patch := document.Prefix+h.key(), indextest.Patch(h.random)
+		record, err := d.Store().Get(key)
+		must(h.t, err)
+		doc, err := document.Merge(record, func(v causal.Version) ([]byte, error) { return d.KV().Decode(v.Value) })
+		must(h.t, err)
+		w := document.Write{Patch: patch, ValuesMax: 1024, Origin: d.Origin(), Frontier: d.Frontier()}
+		if h.random.IntN(4) > 0 {
+			w.Context = doc.Context(w.Frontier)
+		}
+		drafted, err := doc.Prepare(w)
+		if e := drafted.Edit; err == nil && len(e.Sums) == 0 {
+			e.Key, e.Value = key, patch
+			edits = append(edits, e)
+		}
+	}
 	last, err := causal.ParseBatch(h.made[len(h.made)-1])
-	must(h.t, err)
-	e.Terms = last.Edits[0].Terms
-	must(h.t, d.KV().Amend(h.t.Context(), []causal.Edit{e}, func() error { return nil }))
+	if must(h.t, err); len(edits) > 0 {
+		edits[0].Terms = last.Edits[0].Terms
+		must(h.t, d.KV().Amend(h.t.Context(), edits, func() error { return nil }))
+	}
 }
 
 // redeclare drops or declares an index, so that members' catalogs differ for a while.
