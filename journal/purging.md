@@ -22,7 +22,11 @@ In a large, quiet store even a deleted record stayed, in the tables and in the l
 
 Edges' hashes name versions by their dots and cuts, and a digest merges a document before it hashes it, so neither sees the difference. Release 3.0 reads such patches, so the pass runs at level 3 too.
 
+**At an edge** the same pass runs a partition a round, with the same rests, and a minute later the log is dropped up to where it began. An edge saves no state for this, so each start owes a pass. A parent also shrinks each cut patch that it sends, since it has decoded that anyway.
+
 **What we had missed.** A field can be removed before it arrives, by a ban. The pass that the ban had asked for then found nothing, and the patch came later, with no cut, and stayed in the log. A second pass is now due once the ban is stable.
 The first pass also met a closed log: nothing but the log's own goroutines had ever rolled it while it was being closed.
+
+Under a load with counters, the state file was saved every few rounds, with two syncs, as the wait for stability began and ended. Only a flag that is raised is now saved.
 
 **Limits.** A dead part before a live one becomes a placeholder, whose name may be longer than its own. A patch within a few bytes of the limit on its size, or on a path, can have no room for those, and is left as it is.

@@ -20,8 +20,9 @@ const (
 // maintain does the background tasks. It counts rounds and not time, so a pause does not age the idempotency records.
 func (e *Edge) maintain() {
 	var logged string
+	purger := local.NewPurger(e.store)
 	for ran := time.Duration(0); ; ran += local.MaintainEvery {
-		if err := e.maintainOnce(ran); e.ctx.Err() == nil {
+		if err := errors.Join(e.maintainOnce(ran), purger.Tend(e.ctx, ran)); e.ctx.Err() == nil {
 			if err = cmp.Or(e.store.DB.Failure(), err); err != nil && err.Error() != logged {
 				logged = err.Error()
 				e.opts.Logger.Error("a background task failed", "error", err)

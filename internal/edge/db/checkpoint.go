@@ -145,6 +145,21 @@ func (d *DB) Purge(ctx context.Context, write Writer) error {
 	return d.Tree.Compact(ctx)
 }
 
+// Checkpoint puts every batch so far in the tree's tables, and returns a position up to which only watches need the log.
+// It must not run beside a Reclaim, a Scrub or a Purge.
+func (d *DB) Checkpoint(ctx context.Context, write Writer) (position uint64, _ error) {
+	if err := d.takeCheckpoint(ctx, write, false); err != nil {
+		return 0, err
+	}
+	return d.checkpoint.Load() - 1, nil
+}
+
+// DropWindow drops the log up to a position from Checkpoint. A watch that has yet to read that far is reset.
+func (d *DB) DropWindow(position uint64) {
+	d.windowDropped = max(d.windowDropped, position)
+	d.trimLog(d.windowDropped)
+}
+
 // takeCheckpoint does not begin one that would not fit, since half a checkpoint frees nothing.
 func (d *DB) takeCheckpoint(ctx context.Context, write Writer, dropWindow bool) error {
 	kept := d.keptBytes.Load()

@@ -50,6 +50,7 @@ type Store struct {
 
 	CaughtUp    atomic.Bool // some pull has had a commit
 	Cramped     atomic.Bool // a pull has lacked room since the last round of maintenance
+	Cut         atomic.Bool // a document may have lost a field since then
 	DamageFound atomic.Uint64
 
 	ctx   context.Context // ends when the edge closes

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/local"
 	"depotledger.example/depot/internal/edge/outbox"
@@ -26,6 +27,7 @@ func (p *pull) apply(c wire.Commit) error {
 		return err
 	}
 	var keys []string
+	var cut bool
 	byKey := make(map[string]wire.Changes, len(p.changes))
 	for _, change := range p.changes {
 		if byKey[change.Key] = append(byKey[change.Key], change); len(byKey[change.Key]) == 1 {
@@ -34,6 +36,7 @@ func (p *pull) apply(c wire.Commit) error {
 		for _, v := range change.Adds {
 			c.Clock.Raise(v.Dot)
 		}
+		cut = cut || document.IsKey(change.Key) && (change.Whole || len(change.Cuts)+len(change.Removes)+len(change.Bans) > 0)
 	}
 	before, after := st.Outbox.Streams, tx.State().Outbox.Streams
 	receipted := !maps.Equal(before, after)
@@ -55,6 +58,9 @@ func (p *pull) apply(c wire.Commit) error {
 	tx.RaiseClock(c.Clock)
 	if err := tx.Commit(p.ctx); err != nil {
 		return err
+	}
+	if cut {
+		p.Store.Cut.Store(true)
 	}
 	p.delivered.Add(uint64(len(p.changes)))
 	return p.Store.RebuildOverlays()

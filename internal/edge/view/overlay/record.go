@@ -44,6 +44,15 @@ func Shrink(r causal.Record) causal.Record {
 	return r
 }
 
+// Collapse is Shrink for a whole document, and also drops its banned parts and the names of those that it has removed.
+func Collapse(r causal.Record) causal.Record {
+	for v := range r.All() {
+		*v, _ = document.Collapse(*v, r.Bans) // a read reports the error
+	}
+	r.Versions = r.Siblings()
+	return r
+}
+
 // ParseRecord reads a whole record, whose values alias data. No data is an empty record.
 func ParseRecord(data []byte) (causal.Record, error) {
 	if len(data) == 0 {
