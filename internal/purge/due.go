@@ -1,10 +1,8 @@
 package purge
 
 import (
-	"math/bits"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -34,41 +32,33 @@ func (p *Purger) Applying(e *causal.Edit) {
 func (p *Purger) observe() {
 	state := &p.state
 	if installs, level := p.eng.Installs(), p.eng.Format().Level(); installs != p.installs || level != state.Level {
-		p.installs, state.Level, p.unsaved = installs, level, p.unsaved || level != state.Level
+		p.installs, state.Level = installs, level
 		p.noteCopies()
 	}
 	if state.Unsettled && p.settling.over(p.eng) {
 		if p.cut.Store(true); state.Urgent {
 			state.Ended = time.Time{}
 		}
-		state.Unsettled, state.Urgent, p.unsaved = false, false, true
+		state.Unsettled, state.Urgent = false, false
 	}
 	p.observeSums()
-	if p.note(&state.Cut, &p.cut); !state.Unsettled { // or the flag is left for the next wait
-		p.note(&state.Unsettled, &p.unsettled)
+	if state.Cut = p.cut.Swap(false) || state.Cut; !state.Unsettled { // or the flag is left for the next wait
+		state.Unsettled = p.unsettled.Swap(false)
 	}
 	if state.Ended.After(time.Now()) { // the clock has been set back
-		state.Ended, p.unsaved = time.Now(), true
+		state.Ended = time.Now()
 	}
 }
 
 func (p *Purger) observeSums() {
 	const urgentShare = 8 // of the store's entries
-	state, before := &p.state, p.state.Spent
+	state := &p.state
 	state.Spent += p.spent.Swap(0)
-	p.unsaved = p.unsaved || bits.Len64(state.Spent) > bits.Len64(before)
 	if state.Spent == 0 || !p.anotherEnded() {
 		return
 	}
 	if p.unsettled.Store(true); state.Spent > 1+p.eng.Store().Entries()/urgentShare {
-		state.Spent, state.Urgent, state.Unsettled, p.settling, p.unsaved = 1, true, true, stableWait{}, true
-	}
-}
-
-// note moves a flag into the state.
-func (p *Purger) note(kept *bool, flag *atomic.Bool) {
-	if flag.Swap(false) && !*kept {
-		*kept, p.unsaved = true, true
+		state.Spent, state.Urgent, state.Unsettled, p.settling = 1, true, true, stableWait{}
 	}
 }
 

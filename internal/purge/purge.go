@@ -7,8 +7,10 @@
 package purge
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +53,14 @@ type saved struct {
 	Next []byte
 }
 
+// outdates reports whether a restart from an older state would miss some work, or repeat part of a pass.
+// A flag that has only been cleared is not worth a sync, since under load that happens every few rounds.
+func (s *saved) outdates(old *saved) bool {
+	raised := s.Cut && !old.Cut || s.Unsettled && !old.Unsettled || s.Urgent && !old.Urgent
+	moved := !s.Ended.Equal(old.Ended) || (s.Next == nil) != (old.Next == nil) || !bytes.Equal(s.Next, old.Next)
+	return raised || moved || s.Level != old.Level || bits.Len64(s.Spent) > bits.Len64(old.Spent)
+}
+
 // A Purger decides when a replica's store is rewritten, and has that done.
 type Purger struct {
 	eng            *engine.Engine
@@ -60,13 +70,12 @@ type Purger struct {
 	passes         atomic.Uint64
 
 	// These are Run's.
-	state    saved
-	unsaved  bool
-	installs uint64 // the engine's count, as of the last round
-	leaving  leaving
-	ends     int // origins that had ended, at the last look
-	lookIn   int // rounds until the next
-	settling stableWait
+	state, stored saved  // as it is, and as the file has it
+	installs      uint64 // the engine's count, as of the last round
+	leaving       leaving
+	ends          int // origins that had ended, at the last look
+	lookIn        int // rounds until the next
+	settling      stableWait
 }
 
 // New returns the purger of an engine. It must be shown each edit from the engine's recovery on.
@@ -81,13 +90,19 @@ func (p *Purger) Passes() uint64 { return p.passes.Load() }
 func (p *Purger) Run() {
 	ctx, round := p.eng.Context(), p.eng.Options().Round
 	if disk.Load(p.eng.Volume(), p.eng.Path(FileName), &p.state) != nil {
-		p.state, p.unsaved = saved{Ended: time.Now()}, true
+		p.state = saved{Ended: time.Now()}
+	} else {
+		p.stored = p.state
 	}
 	for rest := round; signal.Sleep(ctx, rest); {
 		began := time.Now()
 		if rest = round; p.round(ctx) != nil { // which has changed nothing that a reader sees
 			rest = min(max(restPerWork*time.Since(began), failureRounds*round), dictionary.PassRest(p.eng, 0))
 		}
+	}
+	if p.cut.Load() && p.eng.Failure() == nil { // the next start may have no such edit to replay
+		p.state.Cut = true
+		_ = p.save() // or the field waits for the next pass
 	}
 }
 
@@ -119,7 +134,7 @@ func (p *Purger) begin(ctx context.Context) error {
 		return err
 	}
 	p.state.Streak = p.state.Streak.Next(time.Since(p.state.Ended), dictionary.PassRest(p.eng, p.state.Streak))
-	p.state.Next, p.state.Cut, p.state.Recoded, p.unsaved = []byte{}, false, recoded, true
+	p.state.Next, p.state.Cut, p.state.Recoded = []byte{}, false, recoded
 	return nil
 }
 
@@ -142,7 +157,7 @@ func (p *Purger) step(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if p.state.Next, p.unsaved = []byte(next), true; next == "" {
+	if p.state.Next = []byte(next); next == "" {
 		p.state.Next, p.state.Ended = nil, time.Now()
 		p.passes.Add(1)
 	}
@@ -163,10 +178,11 @@ func (p *Purger) rewrite(ctx context.Context, key string) (next string, _ error)
 
 // save does not wait for room.
 func (p *Purger) save() error {
-	if !p.unsaved {
+	if !p.state.outdates(&p.stored) {
 		return nil
+	} else if err := disk.Save(disk.Impatient(p.eng.Volume()), p.eng.Path(FileName), p.state); err != nil {
+		return err
 	}
-	err := disk.Save(disk.Impatient(p.eng.Volume()), p.eng.Path(FileName), p.state)
-	p.unsaved = err != nil
-	return err
+	p.stored = p.state
+	return nil
 }

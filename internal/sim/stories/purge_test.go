@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/purge"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -143,5 +145,25 @@ func TestAStoreIsRewrittenOnlyMonthlyUnlessFieldsAreRemoved(t *testing.T) {
 		check(c, passes(a) == 0 && len(a.Remains(secret, nil)) > 0, "there have been %d passes", passes(a))
 		sleepStopped(c, a, 24*time.Hour)
 		check(c, passes(a) == 1 && len(a.Remains(secret, nil)) == 0, "%d passes have left %v", passes(a), a.Remains(secret, nil))
+	})
+}
+
+func TestThePurgersFileIsSeldomSavedWhileCountersKeepBeingSet(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 1}, func(c *sim.Cluster) {
+		a := c.Members[0]
+		var saves atomic.Int32
+		a.Disk.FailAt(func(op sim.Op) bool {
+			if sim.On("rename", purge.FileName)(op) {
+				saves.Add(1)
+			}
+			return false
+		})
+		for range 100 {
+			a.Patch("stock", `{"pads":{"$inc":1}}`, causal.Context{})
+			a.Patch("stock", `{"pads":0}`, a.Doc("stock").Context)
+			c.Rounds(4)
+		}
+		check(c, 0 < saves.Load() && saves.Load() < 40, "it was saved %d times, for %d passes", saves.Load(), passes(a))
 	})
 }
