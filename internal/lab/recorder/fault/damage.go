@@ -1,13 +1,9 @@
 package fault
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
-	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/record"
 	"depotledger.example/depot/internal/lab/recorder/rig"
@@ -140,79 +136,4 @@ func manifests(h *hand, m *rig.Member) {
 	h.damaged("manifests", m, 0, h.flipAny(filepath.Join(store, "MANIFEST"))+" "+h.flipAny(filepath.Join(store, "MANIFEST.copy")))
 	h.c.NewLife(m, "manifests", 0)
 	h.c.Start(m)
-}
-
-// logLoss damages both copies of two writes that have reached nobody. The first has one bit flipped in each, which must cost nothing.
-// The second is beyond mending, and its member's other writes must outlive a salvage.
-func logLoss(h *hand, m *rig.Member) {
-	if !h.mayDestroy(m) || !h.first("log"+m.Name) {
-		return
-	}
-	defer h.note("logloss", m, "")()
-	defer h.isolate(m)()
-	key := h.writeAndKill(m)
-	had := h.c.Record.Add(&record.Entry{Kind: record.KindBackup, What: "logflip", Member: m.Name, Life: int(m.Life.Load())})
-	h.damaged("logflip", m, 0, fmt.Sprint("in logs: ", flipInLogs(m, key, 1)))
-	h.c.NewLife(m, "logflip", had)
-	h.c.Start(m)
-
-	key = h.writeAndKill(m)
-	had = h.c.Record.Add(&record.Entry{
-		Kind: record.KindBackup, What: "logloss", Member: m.Name, Life: int(m.Life.Load()),
-		Ranges: []record.Range{{From: key, To: key + "\x00"}},
-	})
-	copies := flipInLogs(m, key, 2)
-	if h.triedLogLoss.Store(true); copies >= 2 {
-		h.madeLogLoss.Store(true)
-	}
-	h.damaged("logloss", m, 0, fmt.Sprint("in logs: ", copies))
-	h.c.NewLife(m, "logloss", 0)
-	h.lostLogs.Store(m.Life.Load(), had)
-	h.c.Start(m)
-}
-
-// CheckSetup fails a run in which every logloss missed. One alone may, since its write can share a block or leave a small log.
-func (in *Injector) CheckSetup() error {
-	if in.triedLogLoss.Load() && !in.madeLogLoss.Load() {
-		return errors.New("the setup failed: no logloss damaged both copies of a write, so try a longer run")
-	}
-	return nil
-}
-
-// writeAndKill puts new keys at a member until it takes one, and kills it soon after.
-func (h *hand) writeAndKill(m *rig.Member) (key string) {
-	cl := h.scripted("probe")
-	rig.Within(5*time.Second, func() bool { // it may only just have been started
-		w := cl.NewRequest()
-		// The log packs a key's digits and its folders, and keeps as it is a last part that has no digits.
-		key = "z/lost/=" + strings.Map(func(digit rune) rune { return digit - '0' + 'G' }, fmt.Sprint(w.Number)) + "=lost="
-		w.Put(key)
-		w.MarkFirst() // or a member that was damaged would not make it
-		e, _ := cl.Write(m, w)
-		return e != nil && e.Code == ""
-	})
-	h.sleep(100, 800)
-	h.c.Kill(m)
-	return key
-}
-
-// flipInLogs flips so many bits of a key in each log file that has it, and counts those files.
-func flipInLogs(m *rig.Member, key string, bits int) (flipped int) {
-	logs, _ := filepath.Glob(filepath.Join(m.Data(), "log", "*", "*.log"))
-	key = filepath.Base(key)
-	for _, file := range logs {
-		log, _ := os.ReadFile(file)
-		if bits > 1 && filepath.Base(filepath.Dir(file)) == "own" && sharesBlock(log, key) {
-			continue // or other writes would lose both copies too, and the record cannot say which
-		}
-		at := bytes.Index(log, []byte(key))
-		done := at >= 0
-		for i := range bits {
-			done = done && flipAt(file, int64(at+i))
-		}
-		if done {
-			flipped++
-		}
-	}
-	return flipped
 }

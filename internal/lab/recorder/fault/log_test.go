@@ -2,7 +2,6 @@ package fault
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -11,32 +10,38 @@ import (
 	"depotledger.example/depot/internal/storage/wal"
 )
 
-func TestAKeyThatSharesABlockOfTheLogIsToldFromOneThatDoesNot(t *testing.T) {
+func TestOnlyAKeyThatHasABlockToItselfInBothStreamsCanBeLost(t *testing.T) {
 	dir := t.TempDir()
 	log, err := wal.Open(wal.Options{
-		FS: vfs.Default, Dir: dir, Member: 1, Limit: 1 << 20, Memory: 1 << 20, First: 1,
+		FS: vfs.Default, Dir: filepath.Join(dir, "log"), Member: 1, Limit: 1 << 20, Memory: 1 << 20, First: 1,
 		Stored: func(bool) (uint64, error) { return 0, nil }, OnFailure: func(err error) { t.Error(err) },
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	next := causal.Dot{Origin: causal.NewOrigin(1, 1)}
-	for _, keys := range [][]string{{"<alone>"}, {"<first>", "<second>"}, {"<last>"}} {
+	own, peers := &causal.Dot{Origin: causal.NewOrigin(1, 1)}, &causal.Dot{Origin: causal.NewOrigin(2, 1)}
+	for _, keys := range [][]string{{"<alone>"}, {"<first>", "<second>"}, {"<peer's>", "<beside>"}, {"<last>"}} {
 		var entries []wal.Entry
 		for _, key := range keys {
+			next := own
+			if key == "<peer's>" {
+				next = peers
+			}
 			next.Counter++
-			entries = append(entries, wal.Entry{First: next, Edits: 1, Batch: []byte(key)})
+			batch := causal.Batch{First: *next, Edits: []causal.Edit{{Key: key, Value: []byte("worn")}}}
+			entries = append(entries, wal.Entry{First: *next, Edits: 1, Batch: batch.Append(nil)})
 		}
 		err = errors.Join(err, log.Reserve(t.Context(), 100), log.Sync(t.Context(), log.Append(entries...)))
 	}
-	files, _ := filepath.Glob(filepath.Join(dir, "own", "*.log"))
-	if err = errors.Join(err, log.Close()); err != nil || len(files) != 1 {
-		t.Fatal(files, err)
+	if err = errors.Join(err, log.Close()); err != nil {
+		t.Fatal(err)
 	}
-	own, err := os.ReadFile(files[0])
-	for key, want := range map[string]bool{"<alone>": false, "<first>": true, "<second>": true, "<last>": false, "<absent>": false} {
-		if got := sharesBlock(own, key); got != want || err != nil {
-			t.Errorf("%s shares a block: %v, %v", key, got, err)
+	logs := readLogs(dir)
+	for key, want := range map[string]bool{
+		"<alone>": true, "<last>": true, "<first>": false, "<second>": false, "<beside>": false, "<absent>": false,
+	} {
+		if got := logs.canLose(key); got != want {
+			t.Errorf("%s can be lost: %v", key, got)
 		}
 	}
 }
