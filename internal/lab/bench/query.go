@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -64,15 +65,22 @@ type queryRun struct {
 	member *cluster.Member // the real one
 	client *client.Client
 
-	mu      sync.Mutex // guards the next four
+	mu      sync.Mutex // guards the next five
 	patcher *seed.Patcher
 	truth   truth
 	fed     int // edits
+	given   []given
 	saves   report.Times
 
 	bare, building, indexed, queried, counting phase
 
 	answers []answer
+}
+
+// A given says how many edits the neighbour had been given by some time. That is fewer than were due, if the lab is short of time.
+type given struct {
+	at    time.Duration
+	edits int
 }
 
 // A phase is what the real member did in one part of a run.
@@ -147,6 +155,7 @@ func (q *queryRun) feed(ctx context.Context, neighbour *node.Node) error {
 	for load.Sleep(ctx, feedEvery) == nil {
 		var batches [][]byte
 		q.mu.Lock()
+		q.given = append(q.given, given{q.plan.Now(), q.fed})
 		q.patcher.Hear(neighbour.Replica().Clock())
 		for due := int(q.plan.Now().Seconds() * q.Rate); q.fed < due && len(batches) < editsMax; q.fed++ {
 			record, patch := q.patcher.Draw()
@@ -272,7 +281,10 @@ func (q *queryRun) annotate(indexes []client.Index) {
 
 // keep notes an answer that has just come, to be checked once the load has ended. It needs mu.
 func (q *queryRun) keep(a answer, asked time.Duration) {
-	a.window = window{min(max(int((asked-queryLagMax).Seconds()*q.Rate), 0), q.fed), q.fed}
+	a.window = window{0, q.fed}
+	if n := sort.Search(len(q.given), func(i int) bool { return q.given[i].at > asked-queryLagMax }); n > 0 {
+		a.window = window{q.given[n-1].edits, q.fed}
+	}
 	q.answers = append(q.answers, a)
 }
 
