@@ -12,8 +12,8 @@ The range of open orders was nearly all dead, and the tree as a whole was not. E
 | keep a sparse range's live entries in memory | a second copy of the index, and nothing ever leaves the disk |
 | **count the steps that walks waste, and rewrite the partition once they come to an eighth of its entries** | chosen |
 
-That alone leaves the first few queries slow. So an index is also rewritten when it has removed an eighth of its entries and then none for a second.
-A scrub has it rewritten if it has removed any, so a term outlives its value by at most the time between two scrubs, unless a cursor can still see it.
+That alone leaves the first few queries slow. So the entries are also rewritten when an index has removed a quarter of them, and then none for a second.
+A scrub has the whole index rewritten if it has removed any, so a term outlives its value by at most the time between two scrubs, unless a cursor can still see it.
 
 An entry's history now keeps only the states that some lease can see, where it kept all since the oldest. A query that ends in one page ends its lease.
 

@@ -51,7 +51,7 @@ type checkpoint struct {
 	AnyDigest uint64
 	// Decoded says that no row is of a document that could not be decoded here. Another member may have another row for one.
 	Decoded bool
-	// Removed counts the entries that have gone since they were last all rewritten.
+	// Removed counts the entries that have gone since a scrub last had the whole index rewritten.
 	Removed uint64
 	Rewind  *rewind `json:",omitempty"`
 }
@@ -115,7 +115,7 @@ func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
 	if err != nil {
 		ix.fail(err)
 	}
-	ix.flushedTo = ix.Position
+	ix.flushedTo, ix.purger.purged = ix.Position, ix.Removed
 	ix.publish()
 	return ix
 }

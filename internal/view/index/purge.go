@@ -17,16 +17,16 @@ const (
 	usualSteps = 8
 	// wastedMin is about a millisecond of steps.
 	wastedMin = 2048
-	// A rewrite is worth its cost once there has been a wasted step, or a dead entry, for so many of the bytes that it reads.
-	// That is about one for each eight entries.
-	bytesPerWaste = 256
+	// A rewrite is worth its cost once there has been a wasted step for so many of the bytes that it reads, which is one
+	// for each eight entries. With no walk to gain from it, it takes a removal for each four.
+	bytesPerWaste, bytesPerRemoval = 256, 128
 	// purgeRest is how long an index rests from rewrites for walks, for each unit of time that one has taken.
 	purgeRest = 4
 	// An index is quiet once it has removed no entry for quietTime.
 	quietTime = time.Second
 )
 
-var allKeys = lsm.Range{From: []byte{}}
+var allKeys, allEntries = lsm.Range{From: []byte{}}, lsm.Range{From: []byte{tableEntries}, To: []byte{tableRows}}
 
 // A purger decides when an index's dead entries are dropped.
 type purger struct {
@@ -41,7 +41,8 @@ type purger struct {
 	// The set's lock guards the rest.
 	removed   uint64 // the index's count, when that was last seen to rise
 	removedAt time.Time
-	scrubbed  bool // a scrub has begun since the last rewrite of everything
+	purged    uint64 // that count, when all the entries were last rewritten
+	scrubbed  bool   // a scrub has begun since the last rewrite of everything
 }
 
 func (p *purger) noteWaste(keys lsm.Range, steps int) {
@@ -73,16 +74,17 @@ func (ix *index) duePurge() (_ lsm.Range, due bool) {
 	if p.removed != ix.Removed {
 		p.removed, p.removedAt = ix.Removed, time.Now()
 	}
-	quiet := ix.Removed > wastedMin && time.Since(p.removedAt) >= quietTime
+	dead := ix.Removed - p.purged
+	quiet := dead > wastedMin && time.Since(p.removedAt) >= quietTime
 	switch {
 	case ix.failed() || !ix.complete() || p.running.Load():
 		return lsm.Range{}, false
 	case p.scrubbed && ix.Removed > 0:
-		p.scrubbed, ix.Removed = false, 0
+		p.scrubbed, p.purged, ix.Removed = false, 0, 0
 		return allKeys, true
-	case quiet && int64(ix.Removed)*bytesPerWaste >= ix.tree.Size():
-		ix.Removed = 0
-		return allKeys, true
+	case quiet && int64(dead)*bytesPerRemoval >= ix.tree.RewriteBytes(allEntries):
+		p.purged = ix.Removed
+		return allEntries, true
 	}
 	p.scrubbed = false
 	return p.dueForWalks(ix.tree)

@@ -39,8 +39,8 @@ func withClosedOrders(t *testing.T, closed int, test func(t *testing.T, d *depot
 
 func TestAQuietIndexForgetsClosedOrders(t *testing.T) {
 	withClosedOrders(t, 5000, func(t *testing.T, d *depot) {
-		if time.Sleep(10 * time.Second); d.indexes.Stored() != 2*5010 {
-			t.Errorf("the index has %d entries and rows for 5,010 documents", d.indexes.Stored())
+		if time.Sleep(10 * time.Second); d.indexes.StepsThroughEntries() != 5010 {
+			t.Errorf("a walk takes %d steps for 5,010 documents", d.indexes.StepsThroughEntries())
 		}
 		d.check(openOrders)
 	})
