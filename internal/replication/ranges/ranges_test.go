@@ -1,6 +1,7 @@
 package ranges
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 
@@ -55,4 +56,13 @@ func FuzzFrames(f *testing.F) {
 		_, _ = parseLabel(frame)
 		_ = (&pieceReader{put: func(store.Piece) error { return nil }}).read(frame)
 	})
+}
+
+// Link 3 shares this codec. Its pieces are stored changes, which are as release 3.0 stores them for as long as it is used.
+func TestAnAskAndALabelAreThoseOfRelease3(t *testing.T) {
+	const ask = "80804001020161016201780001000001000000000107"
+	const label = "020161016201780001000001000000000107010000010000000001070100000100000000010700000000000000"
+	if got := fmt.Sprintf("%x %x", AppendAsk(nil, someAsk), appendLabel(nil, someLabel)); got != ask+" "+label {
+		t.Errorf("they are %s", got)
+	}
 }
