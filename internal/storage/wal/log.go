@@ -205,6 +205,7 @@ func newLog(opts Options) *Log {
 	l.window.other, l.own.other = l.own, l.window
 	l.own.writer = blockWriter{bytesMax: int(min(blockBytes, l.own.segmentBytes))} // plain, so each block stands alone
 	l.window.writer = blockWriter{bytesMax: l.own.writer.bytesMax, codes: true, format: opts.Format}
+	l.window.writer.packer.makeRoom = l.window.allocateExtra
 	l.window.shortBy = int64(opts.Member.Phase() * float64(l.window.segmentBytes))
 	l.keepAfter.Store(math.MaxUint64)
 	return l

@@ -34,10 +34,12 @@ type blockPacker struct {
 	book     []byte  // the packer's codebook, encoded
 	copiesAt []int64 // the offsets of the first and the latest block in this file that have it
 	batch    []byte  // the one in hand
+	// makeRoom, unless it is nil, is asked for the disk that a copy of a codebook takes, which no entry has reserved.
+	makeRoom func(bytes int) bool
 }
 
-// appendHead begins the payload of a block that belongs at some place.
-func (w *blockPacker) appendHead(b []byte, at place) []byte {
+// appendHead begins the payload of a block that belongs at some place, unless that needs more room than there is.
+func (w *blockPacker) appendHead(b []byte, at place) (_ []byte, ok bool) {
 	switch {
 	case w.packer == nil:
 		w.packer = packed.NewPacker(new(packed.Codebook))
@@ -52,11 +54,13 @@ func (w *blockPacker) appendHead(b []byte, at place) []byte {
 	if w.salt = at.salt; w.copiesAt == nil {
 		w.book = w.packer.Codebook().Append(w.book[:0])
 	}
-	if w.owesCopy(at.offset) {
-		w.copiesAt = append(w.copiesAt[:min(len(w.copiesAt), 1)], at.offset)
-		return codec.AppendBytes(append(b, 0, 0), w.book)
+	if !w.owesCopy(at.offset) {
+		return codec.AppendUint(codec.AppendUint(b, at.offset-w.copiesAt[0]), at.offset-w.copiesAt[1]), true
+	} else if w.makeRoom != nil && !w.packer.Codebook().Empty() && !w.makeRoom(len(w.book)) {
+		return b, false
 	}
-	return codec.AppendUint(codec.AppendUint(b, at.offset-w.copiesAt[0]), at.offset-w.copiesAt[1])
+	w.copiesAt = append(w.copiesAt[:min(len(w.copiesAt), 1)], at.offset)
+	return codec.AppendBytes(append(b, 0, 0), w.book), true
 }
 
 // owesCopy reports whether the block at an offset must have the codebook.
@@ -69,12 +73,15 @@ func (w *blockPacker) owesCopy(offset int64) bool {
 }
 
 // appendPayload appends one of about limit bytes at most, beside its codebook, and returns how many entries it has.
-// It appends nothing if the first has no sound header, as a spool's batch may not.
+// It appends nothing if the first has no sound header, as a spool's batch may not, or if the disk is full.
 func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit int) (_ []byte, taken int) {
 	if _, _, err := causal.BatchSpan(entries[0].Batch); err != nil && len(entries[0].Batch) > 0 {
 		return b, 0
 	}
-	b = w.appendHead(b, at)
+	b, ok := w.appendHead(b, at)
+	if !ok {
+		return b, 0
+	}
 	for limit += len(b); taken < len(entries) && len(b) < limit; taken++ {
 		if ahead := taken + prefetchAhead; ahead < len(entries) {
 			prefetchBatch(&entries[ahead])

@@ -134,6 +134,30 @@ func TestAPowerCutAroundACodebookLosesNoSyncedEdit(t *testing.T) {
 	}
 }
 
+func TestACodebookThatHasNoRoomIsPutOff(t *testing.T) {
+	files := disktest.New()
+	l := open(t, options(files, 1<<30))
+	must(t, l.Reserve(t.Context(), 100<<10))
+	files.Before(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFilePreallocate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for counter := range uint64(100) {
+		fill(t, l, other, counter+1, counter+1)
+	}
+	if _, blocks := blocksOf(t, files); len(copiesOfCodebook(blocks)) > 0 {
+		t.Error("it wrote a codebook in the room that entries had reserved")
+	}
+	files.Before(nil)
+	add(t, l, other, 101, 110)
+	_, blocks := blocksOf(t, files)
+	if got := counters(t, l.From(1))[other]; !slices.Equal(got, span1(110)) || len(copiesOfCodebook(blocks)) != 2 {
+		t.Errorf("it has %d copies of a codebook, and the edits %v", len(copiesOfCodebook(blocks)), got)
+	}
+}
+
 func TestOriginsInMemoryGoOnWhileFilesCannotBeRead(t *testing.T) {
 	files, recent := disktest.New(), causal.NewOrigin(3, 1)
 	l := open(t, options(files, 1<<20))

@@ -134,6 +134,21 @@ func (s *stream) allocate(need int64) error {
 	return err
 }
 
+// allocateExtra is for the writer. It has blocks set aside for some bytes that no entry has reserved, and reports
+// whether it could. They lie beyond all that can be promised, so every promise still holds once those bytes are written.
+func (s *stream) allocateExtra(bytes int) bool {
+	s.mu.Lock()
+	file, from, extra := s.file, s.allocated, s.extra+int64(bytes)
+	s.mu.Unlock()
+	if file == nil || disk.NoSpace(file.Preallocate(from, extra)) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.extra = extra
+	return true
+}
+
 // preallocate has blocks set aside for need bytes from an offset, and for more if there is room, and returns
 // where they end. The file's size does not change. It fails only for lack of room: a file system that cannot
 // set blocks aside does without, and of any other trouble the write will tell.

@@ -39,6 +39,7 @@ type stream struct {
 	bytes     int64
 	unmade    bool  // the last segment has no file yet
 	allocated int64 // the offset up to which the file system has set blocks aside for that file
+	extra     int64 // what it has set aside beyond that, for codebooks
 	reserved  int64 // how much of that is promised to entries that are yet to be written
 }
 
@@ -240,7 +241,7 @@ func (s *stream) roll() error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.segments, s.file, s.allocated = append(s.segments, next), file, allocated
+	s.segments, s.file, s.allocated, s.extra = append(s.segments, next), file, allocated, 0
 	s.synced, s.shortBy = 0, 0
 	return nil
 }
