@@ -273,9 +273,9 @@ func (v *version) stallsWrites() bool {
 
 // memtablesBytes needs mu.
 func (t *Tree) memtablesBytes() int64 {
-	held := t.active.bytes
+	held := t.active.size()
 	for _, m := range t.frozen {
-		held += m.bytes
+		held += m.size()
 	}
 	return held
 }
