@@ -55,6 +55,8 @@ func TestAnyEntriesComeOutOfTheirBlocksAsTheyWentIn(t *testing.T) {
 			e = Entry{}
 		case 51:
 			e.Note = make([]byte, 2*blockBytes)
+		case 49:
+			e.Batch = causal.Batch{First: e.First, Edits: []causal.Edit{{Key: "k", Value: make([]byte, blockBytes)}}}.Append(nil)
 		case 52: // as a spool may be given
 			e.Batch = e.Batch[:len(e.Batch)-1]
 		case 53:

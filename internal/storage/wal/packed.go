@@ -73,16 +73,18 @@ func (w *blockPacker) owesCopy(offset int64) bool {
 }
 
 // appendPayload appends one of about limit bytes at most, beside its codebook, and returns how many entries it has.
-// It appends nothing if the first has no sound header, as a spool's batch may not, or if the disk is full.
+// It appends nothing if the disk is full, if the first has no sound header, as a spool's batch may not, or if that
+// fills a block by itself. A reader gains nothing by packing there, and a bulk load has no processor time to spare.
 func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit int) (_ []byte, taken int) {
-	if _, _, err := causal.BatchSpan(entries[0].Batch); err != nil && len(entries[0].Batch) > 0 {
+	first := entries[0].Batch
+	if _, _, err := causal.BatchSpan(first); err != nil && len(first) > 0 || len(first) > blockBytes {
 		return b, 0
 	}
 	b, ok := w.appendHead(b, at)
 	if !ok {
 		return b, 0
 	}
-	for limit += len(b); taken < len(entries) && len(b) < limit; taken++ {
+	for limit += len(b); taken < len(entries) && len(b) < limit && len(entries[taken].Batch) <= blockBytes; taken++ {
 		if ahead := taken + prefetchAhead; ahead < len(entries) {
 			prefetchBatch(&entries[ahead])
 		}
@@ -100,9 +102,7 @@ func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit i
 		} else {
 			b = codec.AppendBytes(codec.AppendUint(codec.AppendUint(b, len(batch)<<1|1), e.twin), e.Note)
 		}
-		if b = append(b, batch...); cap(batch) <= chunkBytes {
-			w.batch = batch
-		}
+		b, w.batch = append(b, batch...), batch
 	}
 	return b, taken
 }
