@@ -25,10 +25,10 @@ type Options struct {
 	// Without it, the input's value joins any other as a sibling.
 	// The flag in cli/records/import.go says why it is off, and when to use it; see journal/import.md.
 	SkipExisting bool
-	// Progress, unless nil, keeps a record from coming back if it was deleted after an earlier run saved it.
+	// Progress, unless nil, has a missing record reported, and not written, if an earlier run may have saved it.
 	Progress *Progress
-	// RestoreDeleted brings such records back.
-	RestoreDeleted bool
+	// RestoreDeleted writes such records. SkipDeleted only counts those that surely were saved.
+	RestoreDeleted, SkipDeleted bool
 	// BehindFor is how long to wait for a replica that is behind, or lacks increments. The import then stops with [ErrBehind] or [ErrLacksIncrements].
 	BehindFor time.Duration
 	// AllowBehind imports there all the same.
@@ -58,6 +58,7 @@ type Tally struct {
 	Counters  int64  `json:"counters"`                      // counters that were left alone, though the input has another count
 	Extremes  int64  `json:"extremes,omitempty"`            // likewise, fields that have a $max or $min
 	Deleted   int64  `json:"deleted,omitempty"`             // of the skipped, those whose keys were deleted after an earlier run
+	InDoubt   int64  `json:"in_doubt,omitempty"`            // values that were reported, since their keys may have been deleted
 	Rejected  int64  `json:"rejected"`                      // records that went to Options.Rejects
 	Nulls     int64  `json:"nulls"`                         // fields that were left out for being null, which a document cannot hold
 	FirstNull string `json:"-"`                             // the path and place of the first of them
@@ -102,8 +103,8 @@ func Import(ctx context.Context, depot *client.Client, r io.Reader, opts Options
 	if err := im.awaitCurrent(ctx); err != nil {
 		return Tally{}, err
 	}
-	landed := func(f flight) (bool, error) { return im.landed(ctx, f) }
-	if err := opts.Progress.settle(opts.DryRun, landed); err != nil {
+	mayHaveLanded := func(f flight) (bool, error) { return im.mayHaveLanded(ctx, f) }
+	if err := opts.Progress.settle(opts.DryRun, mayHaveLanded); err != nil {
 		return Tally{}, err
 	}
 	im.refused.tell = opts.Refused
@@ -355,6 +356,7 @@ func (im *importer) add(t Tally) {
 	im.tally.Counters += t.Counters
 	im.tally.Extremes += t.Extremes
 	im.tally.Deleted += t.Deleted
+	im.tally.InDoubt += t.InDoubt
 	im.tally.Rejected += t.Rejected
 }
 

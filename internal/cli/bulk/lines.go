@@ -38,8 +38,8 @@ type line struct {
 	// ifAbsent says that a value may be written only while its key has none.
 	ifAbsent bool
 	id       lineID
-	// repeats says that an earlier run saved it, so it is not to make its key again.
-	repeats bool
+	// history keeps it from making its key again, if an earlier run may have saved it.
+	history history
 	// makesKey says that its key had nothing when it was planned.
 	makesKey bool
 	// fields are a document's. They are found only if it must be compared with the replica's.

@@ -38,7 +38,7 @@ func idOf(l line) lineID {
 }
 
 // Progress remembers which lines of one file a cluster has had. A deleted record leaves no trace once it is trimmed,
-// so nothing else can tell a later run that the record is missing because somebody deleted it.
+// so nothing else can tell a later run that a missing record may have been deleted.
 //
 // It is a folder. The file "saved" lists the lines' IDs, and is only appended to. A batch has a file of its own from
 // before it is sent until its outcome is known, so a run that is killed leaves no line unaccounted for.
@@ -47,6 +47,7 @@ type Progress struct {
 	dir     string
 	saved   *os.File
 	earlier []lineID // sorted: what earlier runs have saved
+	inDoubt []lineID // sorted: what they sent, and may have saved
 }
 
 // OpenProgress opens the progress of a file's imports into a cluster, under a folder that holds that of all files.
@@ -109,6 +110,26 @@ func (p *Progress) had(id lineID) bool {
 	return found
 }
 
+// A history is what earlier runs did with a line.
+type history uint8
+
+const (
+	neverSaved history = iota
+	wasSaved
+	maybeSaved
+)
+
+func (p *Progress) historyOf(id lineID) history {
+	if p == nil {
+		return neverSaved
+	} else if p.had(id) {
+		return wasSaved
+	} else if _, found := slices.BinarySearch(p.inDoubt, id); found {
+		return maybeSaved
+	}
+	return neverSaved
+}
+
 // note records that the cluster has some lines.
 func (p *Progress) note(ids []lineID) error {
 	if p == nil {
@@ -126,10 +147,11 @@ func (p *Progress) note(ids []lineID) error {
 	return nil
 }
 
-// A flight is a batch that is on its way. A batch is atomic, so it has landed if the cluster has any of its new keys.
+// A flight is a batch that is on its way.
 type flight struct {
 	Lines  []lineID
 	Docs   []string // the documents that it makes
+	Fields []string // the top-level fields of any of those
 	Values []string // the keys that it gives their first value
 }
 
@@ -157,8 +179,9 @@ func (p *Progress) arrive(name string, f flight, landed bool) error {
 	return os.RemoveAll(name)
 }
 
-// settle accounts for the batches whose outcome earlier runs did not learn. A trial leaves them on the disk.
-func (p *Progress) settle(trial bool, landed func(flight) (bool, error)) error {
+// settle reads the batches whose outcome earlier runs did not learn. The lines of a batch that may have landed are
+// in doubt, and its file stays until they are all known to be saved. A trial deletes no file.
+func (p *Progress) settle(trial bool, mayHaveLanded func(flight) (bool, error)) error {
 	if p == nil {
 		return nil
 	}
@@ -166,7 +189,6 @@ func (p *Progress) settle(trial bool, landed func(flight) (bool, error)) error {
 	if err != nil {
 		return err
 	}
-	var settled []lineID
 	for _, name := range names {
 		path := filepath.Join(p.dir, name)
 		text, err := os.ReadFile(path)
@@ -177,19 +199,20 @@ func (p *Progress) settle(trial bool, landed func(flight) (bool, error)) error {
 		if err := json.Unmarshal(text, &f); err != nil {
 			return fmt.Errorf("%s is damaged, and may be deleted: %w", path, err)
 		}
-		did, err := landed(f)
-		if err == nil && !trial {
-			err = p.arrive(path, f, did)
+		unsure := slices.DeleteFunc(slices.Clone(f.Lines), p.had)
+		inDoubt := len(unsure) > 0
+		if inDoubt {
+			inDoubt, err = mayHaveLanded(f)
+		}
+		if err == nil && !inDoubt && !trial {
+			err = os.RemoveAll(path)
 		}
 		if err != nil {
 			return err
-		} else if did {
-			settled = append(settled, f.Lines...)
+		} else if inDoubt {
+			p.inDoubt = append(p.inDoubt, unsure...)
 		}
 	}
-	if len(settled) > 0 {
-		p.earlier = append(p.earlier, settled...)
-		slices.Sort(p.earlier)
-	}
+	slices.Sort(p.inDoubt)
 	return nil
 }

@@ -63,43 +63,84 @@ func TestAnImportThatIsRunAgainLeavesDeletedRecords(t *testing.T) {
 
 		// The file has been put right, and its lines are in other places.
 		mended := slices.Concat(lines[2:], lines[:2])
-		run(mended, Options{DryRun: true}, Tally{Imported: 1}, errDeletedSince)
-		run(mended, Options{}, Tally{Imported: 1}, errDeletedSince)
-		run(mended, Options{SkipExisting: true}, Tally{Skipped: 3, Deleted: 2}, nil)
+		run(mended, Options{DryRun: true}, Tally{Imported: 1, InDoubt: 2}, errMissing)
+		run(mended, Options{}, Tally{Imported: 1, InDoubt: 2}, errMissing)
+		run(mended, Options{SkipExisting: true}, Tally{Skipped: 1, InDoubt: 2}, errMissing)
+		run(mended, Options{SkipDeleted: true}, Tally{Skipped: 3, Deleted: 2}, nil)
 		wantExport(t, depot, lines[2:])
 		run(mended, Options{RestoreDeleted: true}, Tally{Imported: 2, Skipped: 1}, nil)
 		wantExport(t, depot, lines)
 	})
 }
 
+// interruptFirstBatch runs an import that never hears what became of its first batch.
+func interruptFirstBatch(t *testing.T, m member, root string, lines []string, lands bool) {
+	api := m.API
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/batch" {
+			api.ServeHTTP(w, r)
+			return
+		} else if lands {
+			api.ServeHTTP(httptest.NewRecorder(), r)
+		}
+		interrupt()
+	})
+	if _, err := importWithProgress(ctx, m.client(t), root, lines, Options{}); !errors.Is(err, client.ErrOutcomeUnknown) {
+		t.Fatalf("the interrupted import gave %v", err)
+	}
+}
+
 func TestAnImportLearnsWhatBecameOfABatchThatWasInFlight(t *testing.T) {
 	for _, lands := range []bool{false, true} {
 		eachKind(t, func(t *testing.T, m member, lines []string, remove func(string)) {
-			api, depot, root := m.API, m.client(t), t.TempDir()
-			ctx, interrupt := context.WithCancel(t.Context())
-			defer interrupt()
-			m.API = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if r.URL.Path != "/v1/batch" {
-					api.ServeHTTP(w, r)
-					return
-				} else if lands {
-					api.ServeHTTP(httptest.NewRecorder(), r)
-				}
-				interrupt()
-			})
-			if _, err := importWithProgress(ctx, m.client(t), root, lines, Options{}); !errors.Is(err, client.ErrOutcomeUnknown) {
-				t.Fatalf("the interrupted import gave %v", err)
-			}
-			want := lines
+			depot, root := m.client(t), t.TempDir()
+			interruptFirstBatch(t, m, root, lines, lands)
+			want, wantErr := lines, error(nil)
 			if lands {
 				remove("a")
-				want = lines[1:]
+				want, wantErr = lines[1:], errUnanswered
 			}
-			_, err := importWithProgress(t.Context(), depot, root, lines, Options{SkipExisting: true})
-			must(t, err)
+			if _, err := importWithProgress(t.Context(), depot, root, lines, Options{SkipExisting: true}); !errors.Is(err, wantErr) {
+				t.Errorf("the second run gave %v; want %v", err, wantErr)
+			}
 			wantExport(t, depot, want)
 		})
 	}
+}
+
+func TestABatchThatNeverLandedIsNotSkippedForAKeyThatAnotherFileMade(t *testing.T) {
+	eachKind(t, func(t *testing.T, m member, lines []string, _ func(string)) {
+		depot, root := m.client(t), t.TempDir()
+		interruptFirstBatch(t, m, root, lines, false)
+		mustImport(t, depot, lines[:1], Options{Parallel: 1}, Tally{Imported: 1})
+		for range 2 { // the doubt lasts
+			got, err := importWithProgress(t.Context(), depot, root, lines, Options{SkipExisting: true, SkipDeleted: true})
+			if got != (Tally{Skipped: 1, InDoubt: 2}) || !errors.Is(err, errUnanswered) {
+				t.Fatalf("the import gave %+v and %v", got, err)
+			}
+		}
+		for _, opts := range []Options{{RestoreDeleted: true}, {}} {
+			_, err := importWithProgress(t.Context(), depot, root, lines, opts)
+			must(t, err)
+		}
+		wantExport(t, depot, lines)
+		if left, _ := filepath.Glob(filepath.Join(root, "*", flightPattern)); len(left) > 0 {
+			t.Errorf("%v is left", left)
+		}
+	})
+}
+
+func TestADocumentWithNoneOfItsFieldsIsNoTraceOfABatch(t *testing.T) {
+	m, root := startMember(t), t.TempDir()
+	depot, lines := m.client(t), []string{`{"key":"a","doc":{"km":1}}`, `{"key":"b","doc":{"km":1}}`}
+	interruptFirstBatch(t, m, root, lines, false)
+	crews := `{"key":"a","doc":{"note":{"km":2}}}`
+	mustImport(t, depot, []string{crews}, Options{Parallel: 1}, Tally{Imported: 1})
+	_, err := importWithProgress(t.Context(), depot, root, lines, Options{SkipExisting: true})
+	must(t, err)
+	wantExport(t, depot, []string{crews, lines[1]})
 }
 
 func TestProgressOutlastsATornWriteAndIsKeptForEachClusterUntilItIsStale(t *testing.T) {

@@ -40,7 +40,10 @@ type ImportCmd struct {
 	SkipExisting bool `help:"Leave alone any key that has a value already."`
 	// RestoreDeleted lets a file undo deletes a second time. It is off since running an interrupted import again would
 	// undo crews' deletes. Turn it on to restore records. See journal/import-progress.md.
-	RestoreDeleted bool `help:"Bring back records that were deleted after an earlier import of this file saved them."`
+	RestoreDeleted bool `xor:"deleted" help:"Write the missing records that an earlier import of this file saved, or may have."`
+	// SkipDeleted lets a repeated import succeed after crews' deletes. It is off since a record that was lost with a disk
+	// looks deleted too. Turn it on if the cluster has lost nothing. See journal/import-progress.md.
+	SkipDeleted bool `xor:"deleted" help:"Take the missing records that an earlier import of this file saved for deleted, and leave them out."`
 	// AllowBehind lets a depot that is cut off load new records. It is off since counts that exist elsewhere would be doubled.
 	// See journal/bugs/bug-lead5-import-at-a-member-that-is-behind.md.
 	AllowBehind bool `help:"Import at a site that is cut off, is catching up, or lacks the file's increments. Give it only for records that no other depot has."`
@@ -119,7 +122,7 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 		tally, err = bulk.Import(ctx, depot, io.TeeReader(in, bar), bulk.Options{
 			Parallel: c.Parallel, BehindFor: behindFor, AllowBehind: c.AllowBehind,
 			SkipExisting: c.SkipExisting, DryRun: c.DryRun, Rejects: rejects, Refused: refused,
-			Progress: progress, RestoreDeleted: c.RestoreDeleted, DecimalPoint: c.DecimalPoint,
+			Progress: progress, RestoreDeleted: c.RestoreDeleted, SkipDeleted: c.SkipDeleted, DecimalPoint: c.DecimalPoint,
 			Key: c.Key, Delimiter: rune(c.Delimiter), Numbers: c.Number, KeepTotals: c.KeepTotals, KeepHeaders: c.KeepHeaders,
 		})
 		return err
@@ -144,6 +147,9 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 	case err != nil:
 		const try = "running it again once that is put right: what is already in will be skipped"
 		return exit.Fail(exit.Explain(err).Code, try, "%s: %w", stopped, err)
+	case tally.InDoubt > 0:
+		return exit.Fail(exit.Failed, "the causes in "+c.Rejects, "imported %s, and left some in doubt",
+			display.Count(tally.Imported, "value"))
 	case tally.Rejected > 0 && tally.Imported+tally.Skipped == 0:
 		return exit.Fail(exit.Failed, "the causes in "+c.Rejects, "every record was rejected")
 	case tally == bulk.Tally{}:
@@ -186,8 +192,12 @@ func (c *ImportCmd) noteOmissions(t *terminal.Terminal, tally bulk.Tally) {
 		t.Notef("rejected %s: see %s", display.Count(tally.Rejected, "record"), c.Rejects)
 	}
 	if tally.Deleted > 0 {
-		t.Notef("left out %s that an earlier import saved, and that somebody has deleted since: see --restore-deleted",
-			display.Count(tally.Deleted, "value"))
+		t.Notef("left out %s that an earlier import saved, as --skip-deleted asks", display.Count(tally.Deleted, "value"))
+	}
+	if tally.InDoubt > 0 {
+		t.Notef("left out %s whose keys are missing, and may have been deleted. --dry-run lists them all. "+
+			"Take the deleted ones out of the file, or give --skip-deleted; --restore-deleted writes them all",
+			display.Count(tally.InDoubt, "value"))
 	}
 	if tally.Nulls > 0 {
 		t.Notef("left out %s, since a document holds no null and no empty number. The first is %s",
