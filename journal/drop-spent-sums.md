@@ -20,6 +20,8 @@ A replica that has an origin's end has had all its sums, so a table that lacks o
 The rule applies only to ended origins, so every other history merges as it did. The slow model plays it with the real merge operator, and ends most origins cleanly in a third of its histories.
 It at once found that a view's list of increments names spent ones, and so now differs between replicas. Only an import reads that list, and it falls back on the clock.
 
+Review found one more reader. A context with no room for its sums has a digest of them, which a drop would have changed. It now has a second, without the spent ones, and a write may match either.
+
 ## A member that keeps running
 
 | option | why not |

@@ -27,6 +27,8 @@ Edges' hashes name versions by their dots and cuts, and a digest merges a docume
 **What we had missed.** A field can be removed before it arrives, by a ban. The pass that the ban had asked for then found nothing, and the patch came later, with no cut, and stayed in the log. A second pass is now due once the ban is stable.
 The first pass also met a closed log: nothing but the log's own goroutines had ever rolled it while it was being closed.
 
+A salvage of a folder with no hashes compared patches byte for byte, and so took a purged one for a fork, and entered nothing. It now compares their live parts.
+
 Under a load with counters, the state file was saved every few rounds, with two syncs, as the wait for stability began and ended. Only a flag that is raised is now saved.
 
 **Limits.** A dead part before a live one becomes a placeholder, whose name may be longer than its own. A patch within a few bytes of the limit on its size, or on a path, can have no room for those, and is left as it is.

@@ -17,7 +17,7 @@ func (d *Document) Context(f *causal.Frontier) causal.Context {
 		}
 	})
 	ctx := reading.Context(&d.record.Header, f)
-	named, summary := summarize(d.counts())
+	named, summary := d.summarize(f)
 	ctx.Counts, ctx.Summary = named.Bare(), summary
 	return ctx.WithParts(d.PartsShown(f))
 }

@@ -23,11 +23,17 @@ const countBytes = 22
 type summary struct {
 	latest map[causal.MemberID]int64 // the latest time among each member's
 	digest uint64
-	paths  pathFilter
+	// lasting is the digest of those that no replica can have dropped as spent (R36). It is zero if that is all of them.
+	lasting uint64
+	paths   pathFilter
 }
 
-// summarize returns as many counts as a context has room for, and the encoded summary of any others.
-func summarize(counts causal.Counts) (named causal.Counts, encoded string) {
+// lastingID stands before a summary's second digest. No member has it, so release 3.0 reads it as a time that it never needs.
+const lastingID = causal.MaxMemberID + 1
+
+// summarize returns as many of d's counts as a context has room for, and the encoded summary of any others.
+func (d *Document) summarize(f *causal.Frontier) (named causal.Counts, encoded string) {
+	counts := d.counts()
 	if len(counts)*(countBytes+PathBytesMax) <= tallyBytesMax {
 		return counts, ""
 	}
@@ -52,6 +58,10 @@ func summarize(counts causal.Counts) (named causal.Counts, encoded string) {
 		}
 	}
 	s.digest = digest(rest)
+	// A replica that lacks a stable sum has dropped it. One that lacks another may yet get it without its offset.
+	if lasting := rest.Keep(func(c causal.Count) bool { return !d.record.Offsets.Covers(c) || !f.Stable(c.Dot) }); len(lasting) < len(rest) {
+		s.lasting = digest(lasting)
+	}
 	s.paths.add(rest)
 	return named, s.encode()
 }
@@ -119,6 +129,9 @@ func (s summary) encode() string {
 	for _, m := range slices.Sorted(maps.Keys(s.latest)) {
 		b = codec.AppendInt(codec.AppendUint(b, m), s.latest[m])
 	}
+	if s.lasting != 0 {
+		b = codec.AppendInt(codec.AppendUint(b, lastingID), int64(s.lasting))
+	}
 	return string(append(append(b, 0), s.paths...)) // no member has the ID 0
 }
 
@@ -133,11 +146,12 @@ func parseSummary(encoded string) summary {
 		}
 		s.latest[member] = r.Int()
 	}
+	s.lasting = uint64(s.latest[lastingID])
 	return s
 }
 
 // expand returns all the counts that a context has seen. If it has a summary, and the record
-// does not hold the rest just as they were, it returns only those that are named, and false.
+// does not hold the rest just as they were, spent sums apart, it returns only those that are named, and false.
 func (d *Document) expand(seen causal.Tally) (_ causal.Counts, whole bool) {
 	if seen.Summary == "" {
 		return seen.Counts, true
@@ -148,7 +162,10 @@ func (d *Document) expand(seen causal.Tally) (_ causal.Counts, whole bool) {
 		return summed && c.Time <= latest && seen.Counts.Find(c.Path, c.Dot.Origin).Dot.Counter == 0
 	})
 	if digest(rest) != s.digest {
-		return seen.Counts, false
+		rest = rest.Keep(func(c causal.Count) bool { return !d.record.Offsets.Covers(c) })
+		if digest(rest) != cmp.Or(s.lasting, s.digest) {
+			return seen.Counts, false
+		}
 	}
 	return seen.Counts.Join(rest.Bare()), true
 }

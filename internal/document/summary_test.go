@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 )
 
 func TestAWriteReplacesAllThatWasReadThoughItsContextHasNoRoomForTheSums(t *testing.T) {
@@ -140,4 +141,29 @@ func TestADocumentInWhichMoreSumsChangeThanAContextHasRoomForIsDeletedOnceItsWri
 	d.write("", d.readShort())
 	addAll()
 	d.wantField(partName(0), "30")
+}
+
+func TestAContextWithNoRoomForItsSumsServesWhetherOrNotTheSpentOnesHaveBeenDropped(t *testing.T) {
+	document.ShrinkLimits(t, 2000, 16)
+	for _, readerDrops := range []bool{true, false} {
+		york, reader, writer := newDepot(t, 1), newDepot(t, 2), newDepot(t, 3)
+		york.write(eachPart(100, `{"$inc":1}`), causal.Context{})
+		york.write("", york.read())
+		york.Make(causal.Edit{Key: causal.EndKey, Versionless: true})
+		york.Origin++
+		york.Wall++
+		york.write(eachPart(100, `{"$inc":2}`), causal.Context{})
+		for _, d := range []*depot{reader, writer} {
+			d.take(york)
+			d.Watermark.Join(d.Clock)
+			if (d == reader) == readerDrops {
+				d.Compact(key)
+			}
+		}
+		if here, there := len(reader.Record(key).Sums), len(writer.Record(key).Sums); here+there != 300 {
+			t.Fatalf("they have %d and %d sums", here, there)
+		}
+		writer.write("", reader.read())
+		writer.shows("")
+	}
 }

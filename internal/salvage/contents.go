@@ -11,7 +11,7 @@ import (
 )
 
 // Release 1.0 kept no hashes, and a backup of release 1.1 has only the last. Such a folder's own edits are compared
-// with the cluster's by what they wrote: the key, the millisecond, and the value or the running sum.
+// with the cluster's by what they wrote: the key, the millisecond, and the value, a patch's live parts or the running sum.
 //
 //   - If any differs, the origin has forked.
 //   - Otherwise those up to the last that is alike are common, and those that the cluster has never had are unsent.
@@ -27,6 +27,7 @@ type trace struct {
 	// time is zero for an earlier salvage's copy, whose value may have only some of a patch's fields.
 	time  int64
 	value []byte
+	cut   causal.Cut
 	sum   *causal.Count // in place of a value
 }
 
@@ -99,7 +100,7 @@ func (r *run) appendTraces(traces []trace, key string, stored store.Record, dots
 		}
 	}
 	for _, v := range mine.Versions {
-		t := trace{key: key, dot: v.Dot, time: v.Time}
+		t := trace{key: key, dot: v.Dot, time: v.Time, cut: v.Cut}
 		if label := v.Name(); label != v.Dot && label.IsCopyLabel() {
 			t.dot, t.time = label.Original(), 0
 		}
@@ -128,6 +129,7 @@ func (r *run) compareTraces(f *folder, head causal.Head, traces []trace, found f
 			return err
 		}
 		if v := find(&theirs, t.dot); v != nil {
+			t.cut = t.cut.With(v.Cut)
 			found(t.dot, r.compareTrace(t, v.Time, causal.Edit{Key: t.key, Value: v.Value, Sums: theirs.Sums}))
 		}
 	}
@@ -166,8 +168,24 @@ func (r *run) compareTrace(t trace, time int64, e causal.Edit) causal.Finding {
 		return causal.Unknown
 	case bytes.Equal(value, t.value):
 		return causal.Same
-	case t.time == 0 && document.IsKey(t.key):
+	case !document.IsKey(t.key):
+		return causal.Forked
+	case t.time == 0:
+		return causal.Unknown
+	default:
+		return compareLiveParts(t, value)
+	}
+}
+
+// compareLiveParts compares two patches by what is left under the trace's cut, since either may have been purged of the rest.
+func compareLiveParts(t trace, patch []byte) causal.Finding {
+	mine, _, myErr := document.Remainder(causal.Version{Dot: t.dot, Value: t.value, Cut: t.cut}, nil)
+	theirs, _, theirErr := document.Remainder(causal.Version{Dot: t.dot, Value: patch, Cut: t.cut}, nil)
+	switch {
+	case myErr != nil || theirErr != nil || !bytes.Equal(mine, theirs):
+		return causal.Forked
+	case mine == nil:
 		return causal.Unknown
 	}
-	return causal.Forked
+	return causal.Same
 }
