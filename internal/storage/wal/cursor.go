@@ -41,7 +41,7 @@ func (c *Cursor) Next() ([]Entry, error) {
 			return entries, err
 		}
 	}
-	entries, inMemory := c.log.Recent(c.position)
+	entries, inMemory := c.log.recent(c.position)
 	if !inMemory {
 		var err error
 		if entries, err = c.window.read(c.position); err != nil {

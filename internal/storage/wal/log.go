@@ -288,8 +288,8 @@ func (l *Log) Append(entries ...Entry) uint64 {
 
 func (l *Log) isOwn(e Entry) bool { return !e.Hole() && e.First.Origin.Member() == l.opts.Member }
 
-// Recent returns entries from position on, if they are still in memory.
-func (l *Log) Recent(position uint64) (entries []Entry, inMemory bool) {
+// recent returns entries from position on, if they are still in memory.
+func (l *Log) recent(position uint64) (entries []Entry, inMemory bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if position > l.head {

@@ -44,7 +44,7 @@ type Selection struct {
 	window, own reader
 	searched    uint32 // the salt of the last segment that was found to have something wanted
 	yielded     []Entry
-	// While it reads files, it keeps the last packed page for its memory, and unpacks batches at the end of plain.
+	// While it reads files, it keeps the last packed page, and unpacks batches at the end of plain.
 	spent page
 	plain []byte
 	idle  int    // pages from memory since the last from a file
@@ -301,6 +301,9 @@ func (s *Selection) turnPage() (cost int, atEnd bool, err error) {
 			s.spent, s.plain, s.window.book = page{}, nil, placedCodebook{}
 		}
 		return 0, atEnd, nil
+	} else if s.spent.has(s.at) { // as when a late origin is given a little more credit
+		s.page, s.idle = s.spent, 0
+		return 0, false, nil
 	} else if next := s.log.window.skip(uint64(s.at), s.wantsFrom); next > uint64(s.at) {
 		s.at, s.unseen = spot(next), max(s.unseen, spot(next))
 		return skipCost, false, nil
@@ -308,6 +311,8 @@ func (s *Selection) turnPage() (cost int, atEnd bool, err error) {
 		s.page, err = s.window.readPage(uint64(s.at), s.spent)
 		if s.idle = 0; s.page.book != nil {
 			s.spent = s.page
+		} else {
+			s.spent.origins = s.spent.origins[:0] // since the attempt may have written over its chunk
 		}
 	}
 	if errors.Is(err, ErrDropped) {

@@ -296,7 +296,7 @@ func TestALateOriginsCreditCostsOnlyItsOwnPartOfTheLog(t *testing.T) {
 			t.Fatalf("round %d yields %d entries", round, len(got))
 		}
 	}
-	if reads.Load() > 3*rounds {
+	if reads.Load() > 3 {
 		t.Errorf("%d grants of credit took %d reads", rounds, reads.Load())
 	}
 }
