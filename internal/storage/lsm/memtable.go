@@ -21,11 +21,11 @@ const (
 	slotsMin         = 64
 )
 
-// A memtable is one generation of entries: those that have been applied since the last freeze.
+// A memtable holds the entries that have been applied since the last freeze.
 //
 // Adding an entry only codes it as a table will, copies it, and links it into a hash table. That costs one cache miss,
 // and a key's first entry lies right after the key. All else waits for spare time: keys are sorted a run at a time
-// (order.go), and a flush copies most entries as they are. See journal/generations.md.
+// (order.go), and a flush copies most entries as they are. See journal/coded-memtable.md.
 //
 // It holds few pointers, so the collector has little to look at. The tree's mu guards it until it is frozen.
 type memtable struct {
