@@ -262,7 +262,8 @@ func (s *Splicer) read(c *splicedChange, from, end int) bool {
 // append is Change.Append.
 func (s *Splicer) append(b []byte, c *splicedChange) []byte {
 	removes := c.removes
-	removesGone := len(c.Gone) > 0 && slices.EqualFunc(removes, c.Gone, func(d Dot, g Dropped) bool { return d == g.Dot })
+	same := func(d Dot, g Dropped) bool { return d == g.Dot }
+	removesGone := len(c.Gone) > 0 && slices.EqualFunc(removes, c.Gone, same)
 	if removesGone {
 		removes = nil
 	}
@@ -282,8 +283,8 @@ func (s *Splicer) append(b []byte, c *splicedChange) []byte {
 		b, time = codec.AppendInt(appendDot(b, &word, v.dot), v.time-time), v.time
 		author := copy(b[word:], s.bytes(v.author))
 		word += wordsFor(author) * wordBytes
-		state := uint64(author)<<versionFlagBits | flag(v.tombstone, versionTombstone) | flag(!v.cut.empty(), versionCut)
-		if b = codec.AppendUint(b, state); !v.cut.empty() {
+		state := flag(v.tombstone, versionTombstone) | flag(!v.cut.empty(), versionCut)
+		if b = codec.AppendUint(b, uint64(author)<<versionFlagBits|state); !v.cut.empty() {
 			b = codec.AppendBytes(b, s.bytes(v.cut))
 		}
 		b = codec.AppendBytes(b, s.bytes(v.value))

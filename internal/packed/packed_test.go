@@ -209,7 +209,8 @@ func TestEveryListIsBoundedAndWhatItLacksIsSpeltOut(t *testing.T) {
 			_, _, _ = p.Pack(nil, plain)
 		}
 	}
-	if most := max(len(p.origins.misses), len(p.authors.misses), len(p.patterns.misses), len(p.missed)/2); most > missesMax {
+	most := max(len(p.origins.misses), len(p.authors.misses), len(p.patterns.misses), len(p.missed)/2)
+	if most > missesMax {
 		t.Errorf("it counts %d items that it has missed", most)
 	}
 }

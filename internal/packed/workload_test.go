@@ -52,8 +52,9 @@ func TestThePackedWorkloadIsAboutAsShortAsALinksFrames(t *testing.T) {
 			linkBytes, blockBytes = linkBytes+len(link.Append(nil, plain)), blockBytes+len(block.Append(nil, plain))
 		}
 		each := func(bytes int) float64 { return float64(bytes) / float64(len(batches)) }
-		t.Logf("after %d patches: %.1f bytes plain, %.1f packed, %.1f in a link's frames, %.1f in a block's; codebook %d",
-			patchesEach, each(plainBytes), each(packedBytes), each(linkBytes), each(blockBytes), len(p.Codebook().Append(nil)))
+		t.Logf("after %d patches: %.1f bytes plain, %.1f packed, %.1f in a link's frames, %.1f in a block's",
+			patchesEach, each(plainBytes), each(packedBytes), each(linkBytes), each(blockBytes))
+		t.Logf("the codebook has %d bytes", len(p.Codebook().Append(nil)))
 		if packedBytes > linkBytes*8/7 {
 			t.Error("want at most a seventh more than in a link's frames")
 		}

@@ -25,7 +25,8 @@ func patchedDocuments(documents, patches int) (made, patched [][]byte) {
 	for first, follows := 0, causal.FirstLink(founder); first < documents; first += 1000 {
 		b := causal.Batch{First: causal.Dot{Origin: founder, Counter: uint64(first + 1)}, Follows: follows}
 		for i := first; i < min(first+1000, documents); i++ {
-			b.Edits = append(b.Edits, causal.Edit{Key: document.Prefix + catalog.Key(i).String(), Value: []byte(`{"a":1}`)})
+			key := document.Prefix + catalog.Key(i).String()
+			b.Edits = append(b.Edits, causal.Edit{Key: key, Value: []byte(`{"a":1}`)})
 		}
 		made = append(made, b.Append(nil))
 		follows = causal.HashOf(made[len(made)-1])

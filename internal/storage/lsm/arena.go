@@ -84,6 +84,7 @@ func (a *arena) prefetch(p place, bytes int) {
 
 // below counts the keys of a sorted run that are below key.
 func (a *arena) below(sortedRun []place, key []byte) int {
-	n, _ := slices.BinarySearchFunc(sortedRun, key, func(id place, key []byte) int { return bytes.Compare(a.key(id), key) })
+	compare := func(id place, key []byte) int { return bytes.Compare(a.key(id), key) }
+	n, _ := slices.BinarySearchFunc(sortedRun, key, compare)
 	return n
 }

@@ -341,8 +341,8 @@ func (t *Tree) compactPartitions(ctx context.Context, from, to []byte) error {
 // compact needs c.compacting. If the disk has no room for j, it gives back what it has written, notes the misfit, and returns nil.
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
-	out := &output{tree: c.tree, ctx: ctx, style: l0Style, words: &c.words[j.worker], rest: c.compactionRest(p.tables[first:], j.lasts)}
-	out.task.Budget, out.ifRoom = c.tree.opts.Budget, true
+	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
+	out.words, out.task.Budget, out.ifRoom = &c.words[j.worker], c.tree.opts.Budget, true
 	if out.foldUnder(j.metadata); j.rewriter != nil {
 		out.operatorsOf = j.rewriter(j.metadata)
 	}

@@ -37,7 +37,7 @@ var (
 	anyDots = rapid.Map(rapid.SliceOfNDistinct(anyDot, 0, 12, rapid.ID), func(dots []causal.Dot) []causal.Dot {
 		return slices.SortedFunc(slices.Values(dots), causal.Dot.Compare)
 	})
-	anyCut    = rapid.SampledFrom([]causal.Cut{"", causal.CutAll, "\x01", "\x06", "\x03\x01", "\x05\x02", "\xff\xff\x01"})
+	anyCut    = rapid.SampledFrom([]causal.Cut{"", causal.CutAll, "\x01", "\x06", "\x03\x01", "\x05\x02", "ab\x01"})
 	anyAuthor = rapid.SampledFrom([]string{"", "ann", "just 8 b", "a name of three words"})
 	anyStamp  = rapid.SampledFrom([]int64{0, 5, 1 << 40, 1<<40 + 1})
 )
@@ -83,7 +83,8 @@ func TestSplicingGivesTheBytesThatParsingDoes(t *testing.T) {
 		for range 10 {
 			stableThrough := rapid.SampledFrom([]uint64{0, 3, 1 << 40}).Draw(t, "stable")
 			m := Operator{
-				Stable: func(d causal.Dot) bool { return d.Counter <= stableThrough }, GoneMax: rapid.IntRange(1, 4).Draw(t, "gone"),
+				Stable:  func(d causal.Dot) bool { return d.Counter <= stableThrough },
+				GoneMax: rapid.IntRange(1, 4).Draw(t, "gone"),
 				Flushed: rapid.SampledFrom([]*causal.Frontier{nil, {}}).Draw(t, "flushed"),
 			}
 			changes := rapid.SliceOfN(anyChange, 0, 5).Draw(t, "changes")
@@ -101,8 +102,10 @@ func TestSplicingDeclinesWhatItCannotDoExactly(t *testing.T) {
 	}
 	large := causal.Change{Adds: []causal.Version{{Dot: dot, Value: make([]byte, 1<<20)}}}
 	for name, changes := range map[string][][]byte{
-		"a ban":              {overwrite(2).Append(nil)},
-		"a sum made again":   {sum(causal.Count{Dot: dot, Author: "\x00"}), sum(causal.Count{Dot: dot, Author: "\x00", Time: 9})},
+		"a ban": {overwrite(2).Append(nil)},
+		"a sum made again": {
+			sum(causal.Count{Dot: dot, Author: "\x00"}), sum(causal.Count{Dot: dot, Author: "\x00", Time: 9}),
+		},
 		"the largest amount": {sum(causal.Count{Dot: dot, Amount: causal.Amount{Low: 1 << 62}})},
 		"a nine-byte amount": {sum(causal.Count{Dot: dot, Amount: causal.Amount{Low: 1 << 56}})},
 		"a large value":      {large.Append(nil)},
@@ -120,13 +123,16 @@ func TestSplicingAgreesOnNumbersOfEveryLength(t *testing.T) {
 		for bits := range 64 {
 			var n [8]int64
 			n[field] = 1<<bits | 1<<bits>>1
-			dot, gone := causal.Dot{Origin: 2, Counter: uint64(n[0]) + 1}, causal.Dot{Origin: 1, Counter: uint64(n[1]) + 1}
+			dot := causal.Dot{Origin: 2, Counter: uint64(n[0]) + 1}
+			gone := causal.Dot{Origin: 1, Counter: uint64(n[1]) + 1}
 			c := causal.Change{Adds: []causal.Version{{Dot: dot, Time: n[2], Value: []byte("value")}}}
 			c.Gone, c.Floor = []causal.Dropped{{Dot: gone, Stamp: n[3]}}, n[4]
 			if field > 4 { // so that each number is last in some change
-				c.Offsets = causal.Counts{{Path: "/n", Dot: dot, Time: n[5], Amount: causal.Amount{Wraps: n[6], Low: -n[7]}}}
+				amount := causal.Amount{Wraps: n[6], Low: -n[7]}
+				c.Offsets = causal.Counts{{Path: "/n", Dot: dot, Time: n[5], Amount: amount}}
 			}
-			wantSpliceToAgree(t, Operator{Stable: func(causal.Dot) bool { return false }, GoneMax: 2}, [][]byte{c.Append(nil)}, false)
+			unstable := Operator{Stable: func(causal.Dot) bool { return false }, GoneMax: 2}
+			wantSpliceToAgree(t, unstable, [][]byte{c.Append(nil)}, false)
 		}
 	}
 }

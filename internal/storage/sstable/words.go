@@ -78,7 +78,8 @@ func (v *Vocabulary) code(word uint64) uint16 {
 		if *code == 0 && (len(v.used) == wordsMax || v.sealed) {
 			return 0
 		} else if *code == 0 {
-			v.list, v.used, *code = binary.LittleEndian.AppendUint64(v.list, word), append(v.used, true), uint16(len(v.used)+1)
+			v.list, v.used = binary.LittleEndian.AppendUint64(v.list, word), append(v.used, true)
+			*code = uint16(len(v.used))
 		}
 		if binary.LittleEndian.Uint64(v.list[int(*code-1)*wordBytes:]) == word {
 			if !v.sealed {

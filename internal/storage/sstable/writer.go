@@ -86,7 +86,7 @@ func Create(files vfs.FS, path string, style Style) (*Writer, error) {
 // Add appends an entry. Keys must come in increasing order, and none is empty.
 func (w *Writer) Add(e Entry) error { return w.add(e, false) }
 
-// AddCoded is Add for an entry whose value a sealed vocabulary has coded. If that is the table's own, it is only copied.
+// AddCoded is Add for a value that a sealed vocabulary has coded. If that is the table's own, it is only copied.
 func (w *Writer) AddCoded(e Entry, by *Vocabulary) error {
 	if w.style.Words != by && w.err == nil {
 		w.decoded = by.AppendDecoded(w.decoded[:0], e.Value)

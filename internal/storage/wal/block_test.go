@@ -56,7 +56,8 @@ func TestAnyEntriesComeOutOfTheirBlocksAsTheyWentIn(t *testing.T) {
 		case 51:
 			e.Note = make([]byte, 2*blockBytes)
 		case 49:
-			e.Batch = causal.Batch{First: e.First, Edits: []causal.Edit{{Key: "k", Value: make([]byte, blockBytes)}}}.Append(nil)
+			large := causal.Edit{Key: "k", Value: make([]byte, blockBytes)}
+			e.Batch = causal.Batch{First: e.First, Edits: []causal.Edit{large}}.Append(nil)
 		case 52: // as a spool may be given
 			e.Batch = e.Batch[:len(e.Batch)-1]
 		case 53:
@@ -99,7 +100,7 @@ func TestACodedPayloadThatIsCutOrMiscountedIsDamage(t *testing.T) {
 				shorter := h.coding == packedCoding && length < len(sound) && len(got) == count-1 &&
 					bytes.Equal(got[count-2].Batch, entries[count-2].Batch)
 				if read := ok && len(got) > 0; read != (length == len(sound) && h.entries == count) && !shorter {
-					t.Fatalf("%d of %d bytes are read as %d of %d entries: %t", length, len(sound), h.entries, count, ok)
+					t.Fatalf("%d of %d bytes read as %d of %d entries: %t", length, len(sound), h.entries, count, ok)
 				}
 			}
 		}

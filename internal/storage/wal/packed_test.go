@@ -176,7 +176,8 @@ func TestOriginsInMemoryGoOnWhileFilesCannotBeRead(t *testing.T) {
 		t.Fatalf("reading gave %v", err)
 	}
 	got, gaps := drain(t, s, 1<<20), s.Gaps()
-	if len(got) != 1 || got[0].First.Origin != recent || !slices.Equal(gaps, []causal.Dot{{Origin: other, Counter: 1}}) {
+	wantGaps := []causal.Dot{{Origin: other, Counter: 1}}
+	if len(got) != 1 || got[0].First.Origin != recent || !slices.Equal(gaps, wantGaps) {
 		t.Errorf("it yields %d entries, and the gaps %v", len(got), gaps)
 	}
 }
@@ -196,8 +197,8 @@ func fleetLog(b *testing.B, disk int, memory int64) (l *Log, origins []causal.Or
 		clock[origin]++
 		awaited := causal.Dot{Origin: origins[random/600%600], Counter: 1 + random%1000}
 		batch := causal.Batch{
-			First: causal.Dot{Origin: origin, Counter: clock[origin]}, Time: int64(1<<40 + n/25), Author: []byte("crew"),
-			Follows: causal.Hash(random), Edits: []causal.Edit{{
+			First: causal.Dot{Origin: origin, Counter: clock[origin]}, Time: int64(1<<40 + n/25),
+			Author: []byte("crew"), Follows: causal.Hash(random), Edits: []causal.Edit{{
 				Key:    fmt.Sprintf("wagon/%08d/part/%04d", random%2_000_000, random%20),
 				Value:  append([]byte("\xfddict"), bytes.Repeat([]byte{byte(n)}, 15+int(random%16))...),
 				Awaits: []causal.Awaited{{Dot: awaited, Effect: causal.Cuts, Cut: "\x06"}},

@@ -135,7 +135,7 @@ func (s *stream) allocate(need int64) error {
 }
 
 // allocateExtra is for the writer. It has blocks set aside for some bytes that no entry has reserved, and reports
-// whether it could. They lie beyond all that can be promised, so every promise still holds once those bytes are written.
+// whether it could. They lie beyond all that can be promised, so every promise holds once those bytes are written.
 func (s *stream) allocateExtra(bytes int) bool {
 	s.mu.Lock()
 	file, from, extra := s.file, s.allocated, s.extra+int64(bytes)

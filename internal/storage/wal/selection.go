@@ -387,7 +387,7 @@ func (s *Selection) stopAtUnreadable() {
 	s.page, s.unseen, s.replan = page{}, max(s.unseen, inMemory), true
 }
 
-// stopAtLostEnds stops each origin whose last edits the scan has passed without finding, since no later one shows that gap.
+// stopAtLostEnds stops each origin whose last edits the scan has passed and not found. No later one shows that gap.
 func (s *Selection) stopAtLostEnds() {
 	s.log.mu.Lock()
 	defer s.log.mu.Unlock()

@@ -121,7 +121,8 @@ func (m *selectionModel) read(t *rapid.T) {
 	}
 	for _, gap := range m.s.Gaps() {
 		w := adopt(gap.Origin)
-		if w.stopped || gap.Counter != w.given+1 || gap.Counter > m.clock[gap.Origin] || holdsNext(gap.Origin, w.given) {
+		unmade := gap.Counter > m.clock[gap.Origin]
+		if w.stopped || gap.Counter != w.given+1 || unmade || holdsNext(gap.Origin, w.given) {
 			t.Fatalf("it has a gap at %s, for the wish %+v, and holds %v", gap, w, held)
 		}
 		w.stopped = true
