@@ -83,6 +83,8 @@ export async function install(tx: Transaction, commit: Commit, url: string): Pro
   writeProgress(tx, { clock, position: commit.position, url });
   await noteReceipts(tx, commit.receipts);
   await rebase(tx, "all", receipts);
+  // What an earlier pull called stable may have been lost since. This one will say so again.
+  for (const stream of tx.head.streams.values()) stream.stable = stream.dropped;
   await dropStable(tx, new Map());
   noteChange(tx, "all");
 }

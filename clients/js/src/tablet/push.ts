@@ -4,56 +4,22 @@ import { sleep } from "../transport.js";
 import { isAside, keepAside, streamsAside } from "./aside.js";
 import { readProgress } from "./commit.js";
 import type { Database, Head, Stream, Transaction } from "./database.js";
+import { Deliveries, type Order, pushBytesMin } from "./deliveries.js";
 import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
 import { clockOf, nextOperations, type Queued } from "./outbox.js";
 import { type Dot, spell } from "./record.js";
 import { refusal } from "./refusal.js";
 import { encodedBytes, encodePush, type Push } from "./requests.js";
 import { isSpare } from "./spares.js";
-import { isPending, madeThrough } from "./streams.js";
 import type { Tabs } from "./tabs.js";
 import { vouchersFor } from "./vouchers.js";
 
-const operationsMax = 1000;
-/** A stream's pushes begin at the least size, which is two seconds of the slowest line. One operation may be larger. */
-const [pushBytesMin, pushBytesMax] = [1 << 10, 256 << 10];
-/** How long a push should take. A member ends a slow request after three times that. */
-const pushMs = 5000;
-const growthMax = 16;
 /** The slowest line, of 4 kbit/s, takes so many times as long as a push is given at first. */
 const slownessMax = 16;
 /** Each push carries a clock of several kilobytes, so saves that come faster than this share one. */
 const pushEveryMs = 500;
-/** The longest wait before a stream that got nowhere is tried again. */
-const retryMaxMs = 5000;
-/** If the view's receipt stands still for so long, the home may have lost what it said it had made. */
-const doubtAfterMs = 30_000;
 /** How long an unblocked operation is pushed again while its home waits, as it does to hear from the other members. */
 const unblockMs = 30_000;
-
-/** What this tab has learned of a stream. None of it needs to last. */
-interface Attempts {
-  /** What the home last said. */
-  made: number;
-  /** The view's receipt and installs, and when either last changed. */
-  receipt: number;
-  installs: number;
-  since: number;
-  failures: number;
-  notBefore: number;
-  /** The most that the next push may have, and how many times the usual time it is given. */
-  bytes: number;
-  slowness: number;
-  /** An operation of another stream, which the next one to push was last found to wait for. It lapses if `made` moves. */
-  follows?: Dot;
-  /** The last push was refused, perhaps for a later operation, so the next has only one. */
-  refused: boolean;
-  /** The operation that the home's last answer said is in doubt. */
-  doubted?: number;
-  /** As in that answer. */
-  unshown?: string;
-  waiting?: string;
-}
 
 /** Which of a stream's operations to push: those after a number, up to a count and a size. */
 interface Choice {
@@ -76,9 +42,11 @@ interface Prepared extends Push {
 
 /** Returns undefined if there is no such operation. */
 export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared | undefined> {
-  const { stream: id, after, count, bytes = 0, remake } = choice;
-  const [stream, next] = [tx.head.streams.get(id), await nextOperations(tx, id, after, count, bytes)];
-  if (!stream || next.length === 0) return undefined;
+  const { stream: id, count, bytes = 0, remake } = choice;
+  const stream = tx.head.streams.get(id);
+  if (!stream) return undefined;
+  const next = await nextOperations(tx, id, choice.after, count, bytes);
+  if (next.length === 0) return undefined;
   const isKept = ({ origin, counter }: Dot) => counter > (tx.head.streams.get(origin)?.dropped ?? counter);
   const operations = next
     .filter(({ installs }) => installs === next[0].installs)
@@ -142,22 +110,13 @@ async function pushToAny(link: Link, request: Prepared, signal: AbortSignal, slo
   throw failure;
 }
 
-/**
- * Sizes a stream's next push. That halves after a failure, which a slow line or a proxy's limit may have caused, and
- * otherwise rises towards what the line carries in good time. internal/edge/outbox/delivery.go is the same in Go.
- */
-function resize(attempts: Attempts, sent: number, tookMs: number, failed: boolean): void {
-  const bytes = failed ? sent / 2 : Math.max(attempts.bytes, (sent * pushMs) / Math.max(tookMs, pushMs / growthMax));
-  attempts.bytes = Math.min(Math.max(bytes, pushBytesMin), pushBytesMax);
-  if (tookMs < answerMs && !failed) attempts.slowness = 1;
-  else if (tookMs >= answerMs && failed && sent > pushBytesMin)
-    attempts.slowness = Math.min(2 * attempts.slowness, slownessMax);
-}
-
-/** Pushes to each home by itself, so that one which is cut off delays no other. */
+/** Does the I/O that {@link Deliveries} asks for. */
 export class Pusher {
-  readonly #attempts = new Map<string, Attempts>();
-  readonly #busyHomes = new Set<number>();
+  readonly #deliveries = new Deliveries();
+  /** Ends each push that is under way, by its stream. */
+  readonly #running = new Map<string, AbortController>();
+  /** How many times the usual time a push is given. */
+  #slowness = 1;
 
   constructor(
     readonly db: Database,
@@ -166,96 +125,49 @@ export class Pusher {
     readonly signal: AbortSignal,
   ) {}
 
-  /** Begins whichever pushes are due. A home's turn goes to its stream that has been due for longest. */
+  /** Begins whichever pushes are due. */
   start(head: Head): void {
-    for (const id of this.#attempts.keys()) {
-      const stream = head.streams.get(id);
-      if (!stream || madeThrough(stream) === stream.last) this.#attempts.delete(id);
-    }
-    const unsent = [...head.streams]
-      .filter(([, stream]) => madeThrough(stream) < stream.last && !this.#busyHomes.has(stream.home))
-      .map(([id, stream]) => ({ id, stream, attempts: this.#review(id, stream, head.installs) }))
-      .sort((a, b) => a.attempts.notBefore - b.attempts.notBefore);
-    for (const { id, stream, attempts } of unsent) {
-      const held = this.#busyHomes.has(stream.home) || (attempts.follows && this.#isUnmade(head, attempts.follows));
-      const due = attempts.made < stream.last && attempts.notBefore <= performance.now();
-      if (due && !held) void this.db.pushing(this.#push(head, id, stream, attempts));
-    }
-    const waiting = [...this.#attempts.values()].find((attempts) => attempts.waiting)?.waiting;
+    for (const order of this.#deliveries.tick(performance.now(), head))
+      void this.db.pushing(this.#push(order, head.streams.get(order.stream) as Stream));
+    const waiting = this.#deliveries.waiting(head);
     if (waiting !== this.tabs.state.waiting) this.tabs.announce({ waiting });
   }
 
-  /** Ends every wait, since a parent has answered. */
-  retryNow(): void {
-    for (const attempts of this.#attempts.values()) [attempts.failures, attempts.notBefore] = [0, 0];
+  /** Is told of each hello. After an outage it gives up the pushes from before that, unless the line is slow. */
+  linked(afterOutage: boolean): void {
+    for (const id of this.#deliveries.linked(performance.now()))
+      if (afterOutage && this.#slowness === 1) this.#running.get(id)?.abort(new Error("it is from before an outage"));
   }
 
-  #isUnmade(head: Head, { origin, counter }: Dot): boolean {
-    return isPending(head, origin, counter) && counter > (this.#attempts.get(origin)?.made ?? 0);
-  }
-
-  #review(id: string, stream: Stream, installs: number): Attempts {
-    const [receipt, since] = [madeThrough(stream), performance.now()];
-    const attempts = this.#attempts.get(id) ?? {
-      made: receipt,
-      receipt,
-      installs,
-      since,
-      failures: 0,
-      notBefore: 0,
-      bytes: pushBytesMin,
-      slowness: 1,
-      refused: false,
-    };
-    const { made } = attempts;
-    if (attempts.installs !== installs || (attempts.receipt === receipt && since - attempts.since > doubtAfterMs)) {
-      Object.assign(attempts, { made: receipt, receipt, installs, since });
-    } else if (attempts.receipt !== receipt) {
-      Object.assign(attempts, { made: Math.max(attempts.made, receipt), receipt, since });
-    }
-    if (attempts.made !== made) attempts.follows = undefined;
-    this.#attempts.set(id, attempts);
-    return attempts;
-  }
-
-  async #push(head: Head, id: string, stream: Stream, attempts: Attempts): Promise<void> {
-    const { home, last, open, asideThrough = 0 } = stream;
-    this.#busyHomes.add(home);
-    const [after, began] = [attempts.made, performance.now()];
-    const { unshown } = attempts;
-    attempts.unshown = undefined; // after a failure, the next push may go to a member that knows no vouchers
-    let [sent, failed] = [0, false];
+  async #push(order: Order, { open, last }: Stream): Promise<void> {
+    const [id, began, abandon] = [order.stream, performance.now(), new AbortController()];
+    this.#running.set(id, abandon);
+    let [sent, made] = [0, 0];
     try {
-      const aside = attempts.doubted === after + 1 && after < asideThrough;
-      if (aside) await this.db.write((tx) => keepAside(tx, id, after + 1));
-      // One more goes with an operation that is set aside, so that the answer says whether that is in doubt too.
-      const count = attempts.refused ? 1 : aside ? 2 : operationsMax;
-      const choice = { stream: id, after, count, bytes: attempts.bytes, unblock: aside, unshown };
-      const request = await this.db.read((tx) => prepare(tx, choice));
-      const operations = request?.operations ?? [];
-      // The home would only spend this turn waiting for an operation that is still here.
-      const awaited = operations.map((op) => op.after.find((label) => this.#isUnmade(head, label)));
-      if (awaited.some(Boolean)) operations.length = awaited.findIndex(Boolean);
-      attempts.follows = awaited[0];
-      if (request && operations.length > 0) {
-        sent = operations.reduce((sum, op) => sum + encodedBytes(op), 0);
-        const answer = await push(this.link, request, this.signal, attempts.slowness);
-        const { made, waiting, in_doubt: doubted } = answer;
-        attempts.unshown = answer.unshown;
-        Object.assign(attempts, { made: doubted ? doubted - 1 : made, waiting, doubted, refused: false });
+      if (order.aside) await this.db.write((tx) => keepAside(tx, id, order.after + 1));
+      const choice = { ...order, unblock: order.aside };
+      const { head, request } = await this.db.read(async (tx) => ({ head: tx.head, request: await prepare(tx, choice) }));
+      const sized = request?.operations.map((op) => ({ ...op, bytes: encodedBytes(op) })) ?? [];
+      const count = this.#deliveries.assembled(performance.now(), head, id, sized);
+      if (request && count > 0) {
+        request.operations.length = count;
+        sent = sized.slice(0, count).reduce((sum, { bytes }) => sum + bytes, 0);
+        const answer = await push(this.link, request, AbortSignal.any([this.signal, abandon.signal]), this.#slowness);
+        this.#deliveries.answered(performance.now(), id, answer);
+        made = answer.made;
+        if (performance.now() - began < answerMs && sent > pushBytesMin) this.#slowness = 1;
       }
     } catch (thrown) {
-      const error = asDepotError(thrown);
-      [attempts.waiting, failed] = [error.message, true];
-      attempts.refused = [400, 403, 413].includes(error.status);
-      if (attempts.refused && open) await this.#close(id);
+      const { message, status } = asDepotError(thrown);
+      this.#deliveries.failed(performance.now(), id, message, status);
+      const late = abandon.signal.aborted || performance.now() - began >= answerMs;
+      if (late && sent > pushBytesMin) this.#slowness = Math.min(2 * this.#slowness, slownessMax);
+      if (open && [400, 403, 413].includes(status)) await this.#close(id);
     }
-    if (sent > 0) resize(attempts, sent, performance.now() - began, failed);
-    attempts.failures = attempts.made > after || (attempts.follows && !failed) ? 0 : attempts.failures + 1;
-    attempts.notBefore = performance.now() + Math.min(pushEveryMs * attempts.failures, retryMaxMs);
+    this.#running.delete(id);
     // A backlog goes without a pause.
-    if (open && attempts.made >= last) await sleep(began + pushEveryMs - performance.now(), this.signal);
-    this.#busyHomes.delete(home);
+    if (open && made >= last) await sleep(began + pushEveryMs - performance.now(), this.signal);
+    this.#deliveries.end(id);
     this.tabs.announce();
   }
 

@@ -106,7 +106,7 @@ export class Sync {
     const run = (compare: boolean) => {
       this.#pull = new Pull(this.db, this.link, url, AbortSignal.any([this.signal, this.#leave.signal]), () => {
         this.link.preferred = url;
-        this.#pusher.retryNow();
+        this.#pusher.linked(!this.tabs.state.connected);
         this.#announce({ connected: true, error: undefined });
       });
       return this.#pull.run(compare, 0.75 ** Math.max(0, this.#unanswered - unansweredMax));
