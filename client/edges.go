@@ -8,6 +8,8 @@ type Edge struct {
 	Parent    string   `json:"parent"`
 	Prefixes  []string `json:"prefixes"`
 	Connected bool     `json:"connected"`
+	// Unknown says that the member cannot reach a parent which the edge may be calling. It is then not Connected.
+	Unknown bool `json:"unknown,omitempty"`
 	// LagSeconds is how old its records may be. While it is not connected, that grows, and the rest is as it last said.
 	LagSeconds          float64 `json:"lag_seconds"`
 	UnsentWrites        int     `json:"unsent_writes"`

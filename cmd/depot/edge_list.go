@@ -15,7 +15,8 @@ import (
 type edgeListCmd struct{ target.Remote }
 
 func (*edgeListCmd) Help() string {
-	return display.Help("Lists every edge that has called any member, until its token is revoked. A silent edge's unsent writes are as it last said.",
+	return display.Help("Lists every edge that has called any member, until its token is revoked. A silent edge's unsent writes are as it last said. "+
+		"Its state is unknown if this member cannot reach a parent that it may be calling.",
 		"depot edge list")
 }
 
@@ -29,14 +30,16 @@ func (c *edgeListCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clie
 	table := t.Table()
 	fmt.Fprintln(table, "NAME\tPARENT\tSTATE\tLAG\tUNSENT\tOLDEST UNSENT\tPREFIXES\tWAITING")
 	for _, e := range edges {
-		state, oldest := "silent", "-"
+		state, lag, oldest := "silent", display.Span(e.LagSeconds).String(), "-"
 		if e.Connected {
 			state = "connected"
+		} else if e.Unknown {
+			state, lag = "unknown", "-"
 		}
 		if e.UnsentWrites > 0 {
 			oldest = display.Span(e.OldestUnsentSeconds).String()
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", display.Printable([]byte(e.Name)), e.Parent, state, display.Span(e.LagSeconds), e.UnsentWrites, oldest,
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\n", display.Printable([]byte(e.Name)), e.Parent, state, lag, e.UnsentWrites, oldest,
 			cmp.Or(display.Printable([]byte(strings.Join(e.Prefixes, " "))), "-"), cmp.Or(display.Printable([]byte(strings.Join(strings.Fields(e.Waiting), " "))), "-"))
 	}
 	return table.Flush()

@@ -6,11 +6,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/demo"
+	"depotledger.example/depot/internal/lab/cluster"
+	"depotledger.example/depot/internal/lab/shaper"
 )
 
 func TestTheDemosEdgeKeepsAWriteWhileItsLineIsCut(t *testing.T) {
@@ -49,6 +52,100 @@ func TestTheDemosEdgeKeepsAWriteWhileItsLineIsCut(t *testing.T) {
 	b.open(york.console(""))
 	toggle("Heal quarry")
 	york.holdsDocument("wagon/70", `{"status":"stopped"}`)
+}
+
+// A quarryYard has york and leeds, and the edge quarry, which begins at york.
+type quarryYard struct {
+	*tab
+	*cluster.Cluster
+	york, leeds *depot
+	quarry      *cluster.Edge
+}
+
+// startQuarry gives the edge the first one or two depots for its parents.
+func startQuarry(t *testing.T, parents int) quarryYard {
+	t.Parallel()
+	y := quarryYard{tab: newTab(t)}
+	program, err := binary()
+	must(t, err)
+	y.Cluster, err = cluster.Found(t.Context(), cluster.Config{
+		Binary: program, Dir: filepath.Join(t.TempDir(), "cluster"), Members: 2, Names: []string{"york", "leeds"},
+		Links: &shaper.Links{},
+	})
+	must(t, err)
+	t.Cleanup(y.Close)
+	must(t, cluster.StartAll(t.Context(), y.Members()))
+	y.york, y.leeds = connect(t, y.Members()[0].URL, y.Token), connect(t, y.Members()[1].URL, y.Token)
+	y.quarry, err = y.AddEdge(t.Context(), "quarry", []string{"wagon/"}, y.Members()[:parents], &shaper.Links{})
+	must(t, err)
+	must(t, y.quarry.Start(t.Context()))
+	must(t, y.quarry.WaitReady(t.Context()))
+	return y
+}
+
+// wantQuarry waits for the edge's row to have a parent and a state.
+func (y quarryYard) wantQuarry(parent, state string) {
+	y.t.Helper()
+	y.want(".edges tbody tr > :nth-child(-n+3)", "quarry", parent, state)
+}
+
+var cuts = map[string]shaper.State{"that resets": shaper.Reset, "that drops packets in silence": shaper.BlackHole}
+
+func TestAtACutOffDepotAnEdgesStateIsUnknown(t *testing.T) {
+	t.Parallel()
+	for name, cut := range cuts {
+		t.Run("with a line "+name, func(t *testing.T) {
+			y := startQuarry(t, 1)
+			y.open(y.leeds.console(""))
+			y.wantQuarry("york", "connected")
+			y.Network.Isolate(cut, 1)
+			y.want(".edges tbody td", "york", "unknown", "–", "–", "–")
+			y.see(".conditions .info", "The state of the edge quarry is unknown from here")
+			y.await(`!document.querySelector(".conditions").textContent.includes("edge quarry is silent")`)
+			y.Network.Heal()
+			y.wantQuarry("york", "connected")
+		})
+	}
+}
+
+// How soon is tested on the simulation's clock, in internal/sim/edges. Here the parent must be ahead of the cluster,
+// which is told after 30 seconds.
+func TestAParentNamesAnEdgeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	for name, cut := range cuts {
+		t.Run("with a line "+name, func(t *testing.T) {
+			y := startQuarry(t, 1)
+			y.open(y.york.console(""))
+			y.wantQuarry("york", "connected")
+			y.quarry.Line.Isolate(cut, 0)
+			y.wantQuarry("york", "silent")
+			if edges, err := y.leeds.Edges(t.Context()); err != nil || len(edges) != 1 || !edges[0].Connected {
+				t.Errorf("york knew no sooner than leeds, which lists %+v: %v", edges, err)
+			}
+			y.see(".conditions .warning", "The edge quarry is silent")
+			y.quarry.Line.Heal()
+			y.wantQuarry("york", "connected")
+		})
+	}
+}
+
+func TestAnEdgeWithSeveralParentsIsNotCalledSilentWhileItMayBeAtAnother(t *testing.T) {
+	t.Parallel()
+	for name, cut := range cuts {
+		t.Run("with a line "+name, func(t *testing.T) {
+			y := startQuarry(t, 2)
+			y.open(y.york.console(""))
+			y.wantQuarry("york", "connected")
+			y.Network.Isolate(cut, 0)
+			y.quarry.Line.Isolate(cut, 1)
+			y.wantQuarry("york", "unknown")
+			y.open(y.leeds.console(""))
+			y.wantQuarry("leeds", "connected")
+			y.Network.Heal()
+			y.open(y.york.console(""))
+			y.wantQuarry("leeds", "connected")
+		})
+	}
 }
 
 func TestOfThousandsOfEdgesTheMostUrgentAreListed(t *testing.T) {

@@ -102,7 +102,7 @@ func Open(opts Options) (*Edge, error) {
 	}
 	for _, work := range []func(){
 		func() { e.hearParents(clock) }, func() { e.link.Follow(e.ctx, e.puller.Pull) }, func() { e.pusher.run(e.ctx) },
-		e.report, e.keepPolicy, e.maintain, e.TakeCensuses,
+		func() { e.link.KeepReporting(e.ctx, e.report) }, e.keepPolicy, e.maintain, e.TakeCensuses,
 	} {
 		e.workers.Go(work)
 	}

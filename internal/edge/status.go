@@ -18,8 +18,6 @@ const (
 	behindAfter = 10 * time.Second
 	// usualCutNotice is how long a parent may fail to notice a cut, until it has said. It is that of the default round.
 	usualCutNotice = 13 * time.Second
-	// reportEvery is how often a parent is told of the edge's state, for its operators.
-	reportEvery = 10 * time.Second
 )
 
 // Status is an edge's account of itself. Counts are since this start. The API gives it the form of a member's.
@@ -184,20 +182,14 @@ func (e *Edge) Status() Status {
 	return s
 }
 
-// report keeps the parent told of the edge's state.
-func (e *Edge) report() {
-	for e.link.Began.Await(e.ctx, reportEvery) {
-		s := e.syncStatus()
-		if !s.Linked {
-			continue
-		}
-		report := wire.Report{
-			Pending:         int(s.Pending),
-			OldestPendingMS: int64(1000 * s.OldestPendingSeconds), LagMS: int64(1000 * s.LagSeconds),
-		}
-		if len(s.Waiting) > 0 {
-			report.Waiting = s.Waiting[0].Reason
-		}
-		e.link.Report(e.ctx, s.Address, report)
+// report returns what the parent is told of the edge, for its operators.
+func (e *Edge) report() wire.Report {
+	s := e.syncStatus()
+	report := wire.Report{
+		Pending: int(s.Pending), OldestPendingMS: int64(1000 * s.OldestPendingSeconds), LagMS: int64(1000 * s.LagSeconds),
 	}
+	if len(s.Waiting) > 0 {
+		report.Waiting = s.Waiting[0].Reason
+	}
+	return report
 }

@@ -9,19 +9,31 @@ const [fewEveryMs, manyEveryMs] = [2000, 15_000];
 const byUrgency = (a, b) =>
   b.oldest_unsent_seconds - a.oldest_unsent_seconds ||
   a.connected - b.connected ||
+  Boolean(a.unknown) - Boolean(b.unknown) ||
   Math.floor(b.lag_seconds) - Math.floor(a.lag_seconds);
 
-// silenceOf returns, in the shape of a status's conditions, what to say of the edges that are silent.
-function silenceOf(edges) {
-  const silent = edges.filter((e) => !e.connected);
-  const condition = {
-    code: "edges_silent",
-    severity: "warning",
-    problem: silent.length === 1 ? `the edge ${silent[0].name} is silent` : `${number(silent.length)} edges are silent`,
-    consequence: "what is saved at a silent edge is on its disk alone, and it gets no newer edits",
-    action: "check its link and its power, and keep its folder until it is connected again",
-  };
-  return silent.length > 0 ? [condition] : [];
+const stateOf = (e) => (e.connected ? "connected" : e.unknown ? "unknown" : "silent");
+
+// conditionsOf returns, in the shape of a status's conditions, what to say of the edges that are not connected.
+function conditionsOf(edges) {
+  const [silent, unknown] = ["silent", "unknown"].map((state) => edges.filter((e) => stateOf(e) === state));
+  const named = (some) => (some.length === 1 ? `the edge ${some[0].name}` : `${number(some.length)} edges`);
+  return [
+    silent.length > 0 && {
+      code: "edges_silent",
+      severity: "warning",
+      problem: `${named(silent)} ${silent.length === 1 ? "is" : "are"} silent`,
+      consequence: "what is saved at a silent edge is on its disk alone, and it gets no newer edits",
+      action: "check its link and its power, and keep its folder until it is connected again",
+    },
+    unknown.length > 0 && {
+      code: "edges_unknown",
+      severity: "info",
+      problem: `the state of ${named(unknown)} is unknown from here`,
+      consequence: "such an edge may be working well, with a parent that this depot cannot reach",
+      action: "look at one of its parents, or restore the link between the depots",
+    },
+  ].filter(Boolean);
 }
 
 export function Edges({ api, onConditions }) {
@@ -33,7 +45,7 @@ export function Edges({ api, onConditions }) {
     return edges;
   };
   const { value: edges, error } = usePoll(load, many ? manyEveryMs : fewEveryMs);
-  useEffect(() => onConditions(silenceOf(edges ?? [])), [edges]);
+  useEffect(() => onConditions(conditionsOf(edges ?? [])), [edges]);
   if (!edges?.length) return null;
   const listed = edges.filter((e) => e.name.includes(wanted) || e.parent.includes(wanted)).sort(byUrgency);
   return html`<section class="card edges">
@@ -50,15 +62,15 @@ export function Edges({ api, onConditions }) {
         <tbody>${listed.slice(0, rowsMax).map(Row)}</tbody>
       </table>
     </div>
-    <p class="quiet">${listed.length > rowsMax && `These are the most urgent ${rowsMax} of ${number(listed.length)}. `}${"An edge is silent after 30 s with no word. Its unsent writes are then as it last said, and it may have more."}</p>
+    <p class="quiet">${listed.length > rowsMax && `These are the most urgent ${rowsMax} of ${number(listed.length)}. `}${"A parent names a silent edge within seconds, and other depots after 30 s. Its unsent writes are then as it last said, and it may have more."}</p>
   </section>`;
 }
 
 const Row = (e) => html`<tr key=${e.name}>
   <th scope="row" title="Holds ${e.prefixes?.join(", ")}">${e.name}</th>
   <td>${e.parent}</td>
-  <td class="why">${e.connected ? "connected" : html`<span class="badge">silent</span>`}${e.waiting && html`<p>${sentence(e.waiting)}</p>`}</td>
-  <td>${duration(e.lag_seconds)}</td>
+  <td class="why">${stateOf(e) === "silent" ? html`<span class="badge">silent</span>` : stateOf(e)}${e.waiting && html`<p>${sentence(e.waiting)}</p>`}</td>
+  <td>${e.unknown ? "–" : duration(e.lag_seconds)}</td>
   <td>${e.unsent_writes ? number(e.unsent_writes) : "–"}</td>
   <td>${e.unsent_writes ? duration(e.oldest_unsent_seconds) : "–"}</td>
 </tr>`;

@@ -62,6 +62,7 @@ type Link struct {
 	mu        sync.Mutex
 	now       State
 	addresses map[causal.MemberID]string // of the parents that have said hello
+	members   map[string]causal.MemberID // who has last answered at each address
 	endPull   context.CancelCauseFunc
 }
 
@@ -81,6 +82,7 @@ type State struct {
 // New returns a link that has yet to call anyone. Its greeting ends with ctx at the latest.
 func New(ctx context.Context, opts Options) *Link {
 	l := &Link{opts: opts, Began: signal.NewNudge(), addresses: map[causal.MemberID]string{}, endPull: func(error) {}}
+	l.members = map[string]causal.MemberID{}
 	l.transport = opts.Transport
 	l.policy.Store(&opts.Policy)
 	l.Greeting, l.EndGreeting = context.WithCancel(ctx)
@@ -106,7 +108,7 @@ func (l *Link) Note(change func(*State)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if change(&l.now); l.now.Parent != 0 {
-		l.addresses[l.now.Parent] = l.now.Address
+		l.addresses[l.now.Parent], l.members[l.now.Address] = l.now.Address, l.now.Parent
 	}
 }
 

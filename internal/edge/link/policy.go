@@ -87,6 +87,7 @@ func (l *Link) AskPolicy(ctx context.Context, address string, known wire.Known) 
 	defer answer.Close()
 	text, err := io.ReadAll(io.LimitReader(answer, wire.RequestBytesMax))
 	if err = cmp.Or(err, json.Unmarshal(text, &said)); err == nil {
+		l.noteMember(address, said.Member)
 		_, err = l.Adopt(said.Revoked, said.Declared, known.Declared.Digest)
 	}
 	return said, err

@@ -36,11 +36,3 @@ func (l *Link) Push(ctx context.Context, address, token string, push wire.Push) 
 	}
 	return pushed, err
 }
-
-// Report tells a parent of the edge's state. One that fails is made good by the next.
-func (l *Link) Report(ctx context.Context, address string, report wire.Report) {
-	body, _ := json.Marshal(report) // it always has a JSON form
-	if answer, err := l.Post(ctx, address, wire.ReportPath, l.opts.Token(), "application/json", body); err == nil {
-		answer.Close()
-	}
-}

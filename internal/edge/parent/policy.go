@@ -14,7 +14,7 @@ func (p *Parent) Policy(ctx context.Context, edge string, known wire.Known) (_ w
 	if err := p.host.CanRead(); err != nil {
 		return wire.Policy{}, err
 	}
-	policy := wire.Policy{Stalled: p.stalled() || len(p.lacking(known.Clock)) > 0}
+	policy := wire.Policy{Member: p.self, Stalled: p.stalled() || len(p.lacking(known.Clock)) > 0}
 	if ids := revocations(p.host.HeardRevoked(), p.r.Roster()); wire.RevokedDigest(ids) != known.Revoked {
 		policy.Revoked = ids
 	}

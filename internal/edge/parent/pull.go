@@ -78,6 +78,7 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	if err := cmp.Or(checkPull(edge, *req), p.host.CanRead(), p.checkSyncing()); err != nil {
 		return err
 	}
+	p.registry.expect(edge.Name)
 	ctx, done := p.bound(ctx)
 	defer done()
 	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)

@@ -118,18 +118,35 @@ func (g *registry) recordArrival(ctx context.Context, edge string) {
 func (g *registry) connect(edge *token.Grant, prefixes []string) (disconnect func()) {
 	const listedMax = 16
 	g.hear(edge, func(e *entry) {
-		e.Prefixes, e.pulls = prefixes[:min(len(prefixes), listedMax)], e.pulls+1
+		e.Prefixes, e.pulls, e.due = prefixes[:min(len(prefixes), listedMax)], e.pulls+1, time.Time{}
 	})
-	return func() { g.change(edge.Name, func(e *entry) { e.Seen, e.pulls = time.Now(), e.pulls-1 }) }
+	return func() {
+		g.change(edge.Name, func(e *entry) {
+			now := time.Now()
+			if e.Seen, e.pulls = now, e.pulls-1; e.pulls == 0 && (e.due.IsZero() || e.due.After(now.Add(recallWait))) {
+				e.due = now.Add(recallWait)
+			}
+		})
+	}
+}
+
+// expect notes that an edge has asked for a pull. It may be long before that begins, as when the edge must compare.
+func (g *registry) expect(edge string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if e := g.edges[edge]; e != nil {
+		e.due = time.Time{}
+	}
 }
 
 // Report takes an edge's account of itself.
 func (p *Parent) Report(edge *token.Grant, r wire.Report) error {
-	const ageMax, waitingBytesMax = 1 << 42, 600 // that age is over a century
-	if r.Pending < 0 || min(r.LagMS, r.OldestPendingMS) < 0 || max(r.LagMS, r.OldestPendingMS) > ageMax {
+	const ageMax, waitingBytesMax, othersMax = 1 << 42, 600, 16 // that age is over a century
+	if r.Pending < 0 || min(r.LagMS, r.OldestPendingMS, r.NextMS) < 0 || max(r.LagMS, r.OldestPendingMS, r.NextMS) > ageMax {
 		return refuse(BadRequest, "a report's numbers must be from 0 to %d", ageMax)
 	}
 	p.registry.hear(edge, func(e *entry) {
+		e.due, e.Others = dueAfter(e.Seen, time.Duration(r.NextMS)*time.Millisecond), r.Others[:min(len(r.Others), othersMax)]
 		e.Pending, e.Lag, e.Oldest = r.Pending, time.Duration(r.LagMS)*time.Millisecond, time.Time{}
 		if e.Waiting = strings.ToValidUTF8(r.Waiting[:min(len(r.Waiting), waitingBytesMax)], ""); r.Pending > 0 {
 			e.Oldest = e.Seen.Add(-time.Duration(r.OldestPendingMS) * time.Millisecond)
@@ -272,11 +289,26 @@ func (p *Parent) list(statuses map[string]status) []Edge {
 	edges, members, now := []Edge{}, p.r.Roster(), time.Now()
 	for _, name := range slices.Sorted(maps.Keys(statuses)) {
 		if s := statuses[name]; !members.Revoked(s.Token) && (s.Expires.IsZero() || now.Before(s.Expires)) {
-			s.Connected = s.Connected && (s.Parent == p.self || p.host.Reaches(s.Parent))
-			edges = append(edges, s.shown(name, members.Name(s.Parent), now))
+			s.Connected = s.Connected && p.reaches(s.Parent) && (s.due.IsZero() || now.Before(s.due))
+			e := s.shown(name, members.Name(s.Parent), now)
+			e.Unknown = !s.Connected && (p.hides(s.Parent) || slices.ContainsFunc(s.Others, p.hides))
+			edges = append(edges, e)
 		}
 	}
 	return edges
+}
+
+func (p *Parent) reaches(member causal.MemberID) bool {
+	return member == p.self || p.host.Reaches(member)
+}
+
+// hides reports whether an edge could be calling a parent unknown to this member. Zero stands for any member.
+func (p *Parent) hides(parent causal.MemberID) bool {
+	if parent == 0 {
+		_, cutOff := p.host.Behind()
+		return cutOff
+	}
+	return !p.reaches(parent) && !p.r.Roster().Removed(parent)
 }
 
 // A logKeeper keeps the last keepLog of the log, which would otherwise go as soon as it is stable.

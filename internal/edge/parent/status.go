@@ -8,8 +8,20 @@ import (
 	"depotledger.example/depot/internal/causal"
 )
 
-// noticeAfter is how long an edge must be silent, behind, or waiting to send a write, before the cluster is told.
-const noticeAfter = 30 * time.Second
+const (
+	// noticeAfter is how long an edge must be silent, behind, or waiting to send a write, before the cluster is told.
+	noticeAfter = 30 * time.Second
+	// recallWait is how long an edge whose pull has ended may take to call again, before its parent calls it silent.
+	recallWait = 3 * time.Second
+)
+
+// dueAfter returns when an edge that has promised its next report within some time is silent: it has missed two.
+func dueAfter(heard time.Time, next time.Duration) time.Time {
+	if next <= 0 {
+		return time.Time{}
+	}
+	return heard.Add(2*next + time.Second)
+}
 
 // An Edge is one as operators see it.
 type Edge struct {
@@ -17,6 +29,8 @@ type Edge struct {
 	Parent    string   `json:"parent"`
 	Prefixes  []string `json:"prefixes"`
 	Connected bool     `json:"connected"`
+	// Unknown says that this member cannot reach a parent which the edge may be calling. It is then not Connected.
+	Unknown bool `json:"unknown,omitzero"`
 	// LagSeconds is how old its view may be. While it is not connected, that grows, and the rest is as it last said.
 	LagSeconds          float64 `json:"lag_seconds"`
 	UnsentWrites        int     `json:"unsent_writes"`
@@ -41,6 +55,12 @@ type status struct {
 	Heard time.Time `json:"heard,omitzero"`
 	// Followed is set if the edge has only reported here. It is the last member known to have served it a pull, or zero.
 	Followed *causal.MemberID `json:"followed,omitempty"`
+	// Others is as in its last report.
+	Others []causal.MemberID `json:"others,omitempty"`
+
+	// due is when the edge will have called again, unless it has been cut off. It is zero if that is not known.
+	// Only its parent has this: an edit for each short gap would load the whole cluster.
+	due time.Time
 }
 
 func (s status) followed() causal.MemberID { return *cmp.Or(s.Followed, &s.Parent) }

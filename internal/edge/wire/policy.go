@@ -41,6 +41,7 @@ const (
 
 // A Policy has what an edge lacks of a member's revocations and declarations, as in a Hello.
 type Policy struct {
+	Member   causal.MemberID `json:"member,omitzero"` // that answers
 	Revoked  []string        `json:"revoked,omitempty"`
 	Declared json.RawMessage `json:"declared,omitempty"`
 	// Stalled says that the member takes no edits, or lacks some in the edge's clock.

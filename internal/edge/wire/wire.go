@@ -93,6 +93,10 @@ type Report struct {
 	OldestPendingMS int64  `json:"oldest_pending_ms"`
 	LagMS           int64  `json:"lag_ms"`
 	Waiting         string `json:"waiting"`
+	// NextMS is how soon the next report will come. Zero promises nothing.
+	NextMS int64 `json:"next_ms,omitzero"`
+	// Others has the edge's other parents, with 0 for one that has yet to say who it is.
+	Others []causal.MemberID `json:"others,omitempty"`
 }
 
 // StreamTag returns the 24 bits that begin each of an edge's streams. A dot has its member's ID there, and members are
