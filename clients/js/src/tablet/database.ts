@@ -100,7 +100,7 @@ export class Database {
   /** The tokens whose edges' lists have this store's idempotency keys. They outlast an eviction. */
   formerTokens: string[] = [];
   /** This tab's pushes that are under way. They outlast an eviction too. */
-  readonly pushes = new Set<Promise<void>>();
+  readonly pushes = new Set<Promise<unknown>>();
   #connection?: Promise<IDBDatabase>;
   #opened = false;
   #closed = false;
@@ -134,7 +134,7 @@ export class Database {
   }
 
   /** Keeps a push among {@link pushes} until it ends. */
-  pushing(push: Promise<void>): Promise<void> {
+  pushing<T>(push: Promise<T>): Promise<T> {
     this.pushes.add(push);
     return push.finally(() => this.pushes.delete(push));
   }

@@ -85,14 +85,17 @@ export async function push(link: Link, request: Prepared, signal: AbortSignal, s
   }
 }
 
-/** Pushes an unblocked operation, once a plain push has shown which vouchers that needs. It outlasts a passing wait. */
-export async function pushUnblocked(db: Database, link: Link, request: Prepared, signal: AbortSignal): Promise<void> {
+/**
+ * Pushes an unblocked operation, once a plain push has shown which vouchers that needs, and reports whether it was made.
+ * It outlasts a passing wait.
+ */
+export async function pushUnblocked(db: Database, link: Link, request: Prepared, signal: AbortSignal): Promise<boolean> {
   link.preferred = request.parent; // only through the view's parent may a home pass over the operations before it
   for (const until = performance.now() + unblockMs; ; await sleep(pushEveryMs, signal)) {
     const { unshown } = await push(link, { ...request, unblock: false, remake: false }, signal);
     const vouchers = await db.read((tx) => vouchersFor(tx, unshown));
     const { waiting, in_doubt: doubted } = await push(link, { ...request, vouchers }, signal);
-    if (!waiting || doubted) return;
+    if (!waiting || doubted) return !doubted;
     if (performance.now() > until) throw refusal("syncing", waiting);
   }
 }

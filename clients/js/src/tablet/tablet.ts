@@ -10,7 +10,7 @@ import { countAside, readAside } from "./aside.js";
 import { Database, isStorageFailure, result, storeVersion, type Transaction } from "./database.js";
 import type { Hello } from "./frames.js";
 import { type Call, checkAuthor, intentsOf, keysMax, recordKey } from "./intent.js";
-import { Link } from "./link.js";
+import { answerMs, Link } from "./link.js";
 import { noteChange } from "./log.js";
 import { Merged } from "./merge.js";
 import { enqueue, firstPending, oldestPendingMs, type Queued } from "./outbox.js";
@@ -211,7 +211,11 @@ export class Tablet {
       const first = await firstPending(tx);
       return first && prepare(tx, { ...first, count: 1, unblock: true, remake });
     });
-    if (request) await this.#db.pushing(pushUnblocked(this.#db, this.#link(), request, signal));
+    if (!request || !(await this.#db.pushing(pushUnblocked(this.#db, this.#link(), request, signal)))) return;
+    // Until the view has its receipt, the next call would take this save for the oldest again, and do nothing.
+    const { origin, counter } = request.operations[0].label;
+    const shown = () => this.#db.read(({ head }) => !isPending(head, origin, counter));
+    await this.#tabs.until(shown, AbortSignal.any([signal, AbortSignal.timeout(answerMs)])).catch(() => undefined);
   }
 
   /** Has each save that is pending now kept here and not made, if its home finds it in doubt. Later ones can then go. */
