@@ -48,7 +48,7 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // layers lists the server's packages from the kernel out. Each may import only
 // those of earlier layers.
 var layers = [][]string{
-	{"codec", "keyset", "signal", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
+	{"codec", "keyset", "signal", "mtu", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
 	{"budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format", "causal/abridge"},

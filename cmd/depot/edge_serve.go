@@ -25,6 +25,7 @@ import (
 	"depotledger.example/depot/internal/cli/target"
 	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/edge"
+	"depotledger.example/depot/internal/mtu"
 	"depotledger.example/depot/internal/timegap"
 )
 
@@ -79,7 +80,8 @@ func (c *edgeServeCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 		return &exit.Failure{Err: err, Code: settingExit(err), Try: "--dir DIR/NAME, a folder made by depot edge add"}
 	}
 	custom, customErr := c.customTLS()
-	transport, err := c.transport(id)
+	var calls mtu.Dialer
+	transport, err := c.transport(id, &calls)
 	if err = cmp.Or(customErr, err); err != nil {
 		return err
 	}
@@ -96,6 +98,7 @@ func (c *edgeServeCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 	opts := c.options()
 	opts.Name, opts.Cluster, opts.Token, opts.Expiry = id.Name(), id.Cluster(), id.SyncToken, id.Expiry
 	opts.Logger, opts.Transport, opts.Hardware = c.logger(t).With("edge", id.Name()), transport, devices
+	opts.Narrow = calls.Narrow
 	e, err := startUnlessStopped(ctx, func() (*edge.Edge, error) { return edge.Open(opts) })
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -113,7 +116,7 @@ func (c *edgeServeCmd) Run(ctx context.Context, t *terminal.Terminal) error {
 }
 
 // transport returns how the edge calls its parents.
-func (c *edgeServeCmd) transport(id *identity.Edge) (*http.Transport, error) {
+func (c *edgeServeCmd) transport(id *identity.Edge, calls *mtu.Dialer) (*http.Transport, error) {
 	roots := id.Roots()
 	if c.ParentCA != "" {
 		if text, err := os.ReadFile(c.ParentCA); err != nil {
@@ -122,9 +125,12 @@ func (c *edgeServeCmd) transport(id *identity.Edge) (*http.Transport, error) {
 			return nil, exit.Fail(exit.Usage, "", "--parent-ca: %s holds no certificate", c.ParentCA)
 		}
 	}
+	dial := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return calls.Dial(ctx, net.Dialer{Timeout: dialWait}, address)
+	}
 	return &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: dialWait}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     &tls.Config{RootCAs: roots},
 		TLSHandshakeTimeout: dialWait,
 		IdleConnTimeout:     30 * time.Second,

@@ -32,6 +32,7 @@ type Options struct {
 	Version         string
 	Logger          *slog.Logger
 	Expiry          func() time.Time // of the edge's certificate
+	Narrow          func() []string  // returns the parents that Transport reaches only with small packets
 
 	FS        vfs.FS
 	Transport http.RoundTripper

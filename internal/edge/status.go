@@ -179,6 +179,11 @@ func (e *Edge) Status() Status {
 			s.Conditions = append(s.Conditions, *c)
 		}
 	}
+	if e.opts.Narrow != nil {
+		if c := health.NarrowLine(e.opts.Narrow()); c != nil {
+			s.Conditions = append(s.Conditions, *c)
+		}
+	}
 	return s
 }
 

@@ -246,7 +246,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		f.Doubts = append(f.Doubts, d.String())
 	}
 	if tcp, ok := n.opts.Network.(*transport.TCP); ok {
-		f.WithoutBBR = tcp.WithoutBBR()
+		f.WithoutBBR, f.Network.Narrow = tcp.WithoutBBR(), tcp.Narrow()
 		f.Network.Listening, f.Network.ListenError = tcp.Listening()
 	}
 	f.Network.CallFailure = n.endpoint.LastFailure()

@@ -115,7 +115,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, narrowLine, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

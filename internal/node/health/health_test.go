@@ -58,6 +58,7 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"not_listening warning":          func(f *Facts) { f.Network.ListenError = errors.New("the port is taken") },
 		"index_failing warning":          func(f *Facts) { f.FailingIndexes = []string{"by-batch"} },
 		"index_behind warning":           func(f *Facts) { f.IndexLag = time.Minute },
+		"packets_dropped info":           func(f *Facts) { f.Network.Narrow = []string{"leeds:7401"} },
 		"bbr_missing info":               func(f *Facts) { f.WithoutBBR = true },
 	} {
 		var got string

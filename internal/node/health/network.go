@@ -7,6 +7,8 @@ type Network struct {
 	ListenError error
 	// CallFailure says why its latest call failed, if that did.
 	CallFailure string
+	// Narrow has the addresses that only small packets reach.
+	Narrow []string
 }
 
 // causes returns clauses to follow a problem.
@@ -20,6 +22,18 @@ func (n Network) causes() (text string) {
 		text += "; this member takes calls at " + n.Listening
 	}
 	return text
+}
+
+func narrowLine(f Facts) *Condition { return NarrowLine(f.Network.Narrow) }
+
+// NarrowLine returns the condition of a member or an edge that reaches some addresses only with small packets, or nil.
+func NarrowLine(addresses []string) *Condition {
+	if len(addresses) == 0 {
+		return nil
+	}
+	return &Condition{"packets_dropped", Info, "the line to " + List(addresses) + " seems to drop large packets in silence",
+		"this site gets through with smaller ones, but browsers and other programs on that line may hang",
+		"lower the MTU of the tunnel or clamp its MSS, or set net.ipv4.tcp_mtu_probing=1 at both ends"}
 }
 
 func notListening(f Facts) *Condition {

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"syscall"
+
+	"depotledger.example/depot/internal/mtu"
 )
 
 // TCP is the real Network.
@@ -18,6 +20,7 @@ type TCP struct {
 
 	listener   atomic.Pointer[listener] // the latest
 	withoutBBR atomic.Bool
+	calls      mtu.Dialer
 }
 
 // Listen implements Network, and never fails: a member must serve its clients whatever its network does.
@@ -50,12 +53,15 @@ func (t *TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if source, err := netip.ParseAddrPort(t.Address); err == nil && !source.Addr().IsUnspecified() {
 		from := dialer
 		from.LocalAddr = &net.TCPAddr{IP: source.Addr().AsSlice()}
-		if conn, err := from.DialContext(ctx, "tcp", address); !unusableSource(err) {
+		if conn, err := t.calls.Dial(ctx, from, address); !unusableSource(err) {
 			return conn, err
 		}
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	return t.calls.Dial(ctx, dialer, address)
 }
+
+// Narrow returns the addresses that only small packets reach.
+func (t *TCP) Narrow() []string { return t.calls.Narrow() }
 
 // unusableSource reports whether a call could not leave from the address that it was given.
 // That may be of another family than the peer's, absent, or without a route to the peer.
