@@ -29,7 +29,7 @@ func TestATabletKeepsSyncing(t *testing.T) {
 	}{
 		{"pushes", shrinksItsPushes}, {"hashes", sendsFewerHashes}, {"turns", givesEachStreamATurn}, {"report", pullsAfterARefusedReport},
 		{"frozen", takesTheLeadFromASilentTab}, {"reserve", reopensOnAFullDevice}, {"stalled", leavesAStalledParent},
-		{"last", fillsFromItsLastParent}, {"mute", fillsFromAParentWithNoPolicy},
+		{"last", fillsFromItsLastParent},
 		{"source", fillsFromAParentWithItsWrites}, {"thins", thinsNothingForSavesSetAside}, {"dead", storesNoDeadParts},
 		{"watches", sendsAmongWatches},
 	} {
@@ -227,13 +227,6 @@ func fillsFromItsLastParent(y *yard) {
 	y.setOnline(true)
 	y.openTab().run(`await tablet.ready()`)
 	y.want("the pulls from the parent that is cut off", int(pulls.Load()), 0)
-}
-
-func fillsFromAParentWithNoPolicy(y *yard) {
-	y.toYork.faults.Store(wire.PolicyPath, answerWith(http.StatusNotFound, `{}`))
-	y.toLeeds.faults.Store(wire.PolicyPath, answerWith(http.StatusOK, `{"away_ms":[9000,9000],"receipts":"01010101010101010101"}`))
-	y.toLeeds.faults.Store(wire.PullPath, answerWith(http.StatusServiceUnavailable, `{}`))
-	y.openTab().run(`await tablet.ready()`)
 }
 
 func thinsNothingForSavesSetAside(y *yard) {

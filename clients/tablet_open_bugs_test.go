@@ -67,26 +67,6 @@ func TestATabletThatSavesToManyKeysHaveFilledPullsAgain(t *testing.T) {
 	})
 }
 
-func TestATabletRepeatsNoSaveOfflineInAStoreThatRelease2FilledAgain(t *testing.T) {
-	needTablet(t)
-	bugtest.ExpectFailure(t, "Signal14b", `the pads after the repeat: got -8`, func(t *testing.T) {
-		y := newYard(t, newTabletStage(t), "old")
-		first := y.openTab()
-		first.run(`await tablet.ready(); await ` + drawPads + `; await tablet.flush(); await tablet.close()`)
-		y.converge()
-		y.evict()
-		first.run(`await (await import("/tablet/dump.mjs")).restore((await (await fetch("/tablet/store-2.0.json")).json()).store)`)
-		y.toYork.setUp(false)
-		y.toLeeds.setUp(false)
-		tab := y.openTab()
-		tab.run(`await ` + drawPads + `.catch(({ code }) => same(code, "outcome_unknown"))`)
-		y.toYork.setUp(true)
-		y.toLeeds.setUp(true)
-		got := tab.run(`await tablet.flush(); await eventually(() => stated("kept"), 0); return (await doc("a/stock")).pads`)
-		y.want("the pads after the repeat", got, raw(`-4`))
-	})
-}
-
 func TestATabletThatIsEvictedAndClosedDuringAPushMakesItsRepeatOnce(t *testing.T) {
 	needTablet(t)
 	bugtest.ExpectFailure(t, "Kiosk4b", `the stock after the repeat: got map\[pads:-8\]`, func(t *testing.T) {

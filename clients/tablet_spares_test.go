@@ -190,18 +190,6 @@ func TestATabletNeverSendsTheWritesOfASaveThatItHasSetAside(t *testing.T) {
 	y.want("the writes that are sent again", len(again.Load().Writes), 0)
 }
 
-func TestANewTabletSaysThatItsParentMustBeUpgraded(t *testing.T) {
-	t.Parallel()
-	y := newYard(t, newTabletStage(t), "van")
-	for _, r := range []*radio{y.toYork, y.toLeeds} {
-		r.faults.Store("/v1/sync/retries", answerWith(http.StatusNotFound, `{}`))
-	}
-	got := y.openTab().run(`
-		await eventually(async () => Boolean(await stated("error")));
-		return (await stated("error")).message.includes("upgrade")`)
-	y.want("whether the error says so", got, raw(`true`))
-}
-
 func TestATabletRefusesAnUnknownOption(t *testing.T) {
 	t.Parallel()
 	newYard(t, newTabletStage(t), "van").openTab().run(`

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"net/http"
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
@@ -59,11 +58,10 @@ func (e *Edge) hearParent(address string, clock causal.Clock, asked func()) {
 	}
 }
 
-// askReceipts returns a parent's receipts for operations that the disk never wrote. One that has no such call gives
-// none.
+// askReceipts returns a parent's receipts for operations that the disk never wrote.
 func (e *Edge) askReceipts(address string, clock causal.Clock) (lacking []wire.Receipt, stalled bool, _ error) {
 	said, err := e.link.AskPolicy(e.ctx, address, wire.Known{Started: true, Clock: clock})
-	if err != nil && link.RefusalOf(err).Status != http.StatusNotFound {
+	if err != nil {
 		return nil, false, err
 	}
 	var receipts []wire.Receipt

@@ -1,6 +1,6 @@
 # Signal14b: A store that release 2.0 filled again repeats a save before its first link
 
-2027-01-10. Open. It is what the fix of [Signal14](bug-signal14-a-store-that-2-0-filled-again.md) leaves. A model showed it in a real browser, by playing that tester's steps with the line cut.
+2027-01-10. Ended, and not fixed: release 4.0 runs beside no page of 2.0. It is what the fix of [Signal14](bug-signal14-a-store-that-2-0-filled-again.md) leaves. A model showed it in a real browser, by playing that tester's steps with the line cut.
 
 **How it shows.** A tab of this version makes a keyed save, and is closed. The store is evicted, and a page that still runs 2.0 fills another. This version opens that, and repeats the save before its first pull. It counts twice (G29).
 
@@ -10,6 +10,4 @@
 
 **Not tried.** The parent could check a save's key against the edge's list as it enters the save. The tablet would then have to take back a save that it has shown, and that later ones may follow.
 
-**To avoid it.** Do not take the page back to 2.0, as the changelog says.
-
-**Test.** `TestATabletRepeatsNoSaveOfflineInAStoreThatRelease2FilledAgain` is expected to fail.
+**Test.** None now. A store that 2.0 has filled still opens, and still reads the list at its first pull.

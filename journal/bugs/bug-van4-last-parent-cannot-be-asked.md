@@ -12,3 +12,5 @@ A move to it that no other parent has heard of is [Keep2](bug-keep2-a-visit-that
 **Test.** `TestAnEmptyEdgeFindsItsLastParentWhereverThatIsInItsList`, `TestAnEmptyTabletPassesOverAFirstParentThatWasNotItsLast`, and this bug's scene.
 
 **Cost.** None.
+
+**Since 4.0,** which has no parent on 2.0, a 404 is only a proxy's, and counts as silence. `TestAnEmptyEdgeWaitsForALastParentWhoseProxyAnswersForIt` has taken the place of the scene.

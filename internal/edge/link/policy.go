@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -55,11 +54,8 @@ func (l *Link) NamedDeclarations() *wire.Declared {
 }
 
 // AskPolicies adopts some parents' policies, and gives each to heard as it comes. It returns once all have answered or
-// failed, with which of them have no such call.
-func (l *Link) AskPolicies(
-	ctx context.Context, addresses []string, known wire.Known, heard func(i int, said wire.Policy),
-) (mute []bool) {
-	mute = make([]bool, len(addresses))
+// failed.
+func (l *Link) AskPolicies(ctx context.Context, addresses []string, known wire.Known, heard func(int, wire.Policy)) {
 	var calls sync.WaitGroup
 	for i, address := range addresses {
 		calls.Go(func() {
@@ -67,13 +63,10 @@ func (l *Link) AskPolicies(
 				return
 			} else if said, err := l.AskPolicy(ctx, address, known); err == nil {
 				heard(i, said)
-			} else {
-				mute[i] = RefusalOf(err).Status == http.StatusNotFound
 			}
 		})
 	}
 	calls.Wait()
-	return mute
 }
 
 // AskPolicy adopts one parent's policy, and returns its whole answer.

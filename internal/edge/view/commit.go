@@ -2,7 +2,6 @@ package view
 
 import (
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
@@ -97,7 +96,7 @@ func (p *pull) leaveForks(c wire.Commit) (err error) {
 func (p *pull) findParting(receipt causal.Dot) (found outbox.Parting, _ error) {
 	for span := range p.Store.State().Outbox.Streams.Trails(receipt) {
 		said, err := p.Link.AskPolicy(p.ctx, p.address, wire.Known{Trail: &span})
-		if err != nil && link.RefusalOf(err).Status != http.StatusNotFound {
+		if err != nil {
 			return found, fmt.Errorf("ask for the hashes of stream %s: %w", receipt.Origin, err)
 		} else if found, err = found.With(p.Store.Tables, span, said.Trail); err != nil || found.Shared > 0 {
 			return found, err

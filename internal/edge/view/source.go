@@ -27,7 +27,6 @@ type search struct {
 type poll struct {
 	parents []string
 	answers []*wire.Policy // nil for one that is silent
-	mute    []bool         // it has no such call
 
 	meta        *local.Meta
 	hasClock    bool // the view's clock is not empty
@@ -45,33 +44,27 @@ type verdict struct {
 }
 
 // judge passes each parent since which no other has been the edge's parent, and which lacks none of the edge's writes
-// that another has. One that has no such call passes unless another claims the edge.
+// that another has.
 func (p poll) judge() (v verdict) {
-	all, down := causal.Clock{}, false
+	all := causal.Clock{}
 	v.returning = p.meta.Stale
 	for i, said := range p.answers {
 		if said != nil {
 			all.Join(said.Receipts)
 			// If only the view is lost, the clock says what it had, and no parent that lacks that serves a pull.
 			v.returning = v.returning || said.Last != "" && !p.hasClock && !keptClock(p.meta)
-		} else if !p.mute[i] || v.silent == "" {
-			v.silent, down = p.parents[i], !p.mute[i]
+		} else {
+			v.silent = p.parents[i]
 		}
 	}
 	v.unsure, v.fit = v.returning && v.silent != "" && !p.acceptStale, make([]bool, len(p.parents))
-	claimed := false
 	for i, said := range p.answers {
 		if said == nil {
 			continue
 		}
 		outranks := func(other *wire.Policy) bool { return other != nil && other.Outranks(said) }
-		vouched := !v.unsure || said.Level || p.parents[i] == p.passed || !down && said.Last != wire.LastElsewhere
-		vouched = vouched || resumesFirstFill(p.meta, p.parents[i], said)
+		vouched := !v.unsure || said.Level || p.parents[i] == p.passed || resumesFirstFill(p.meta, p.parents[i], said)
 		v.fit[i] = vouched && said.Receipts.CoversAll(all) && !slices.ContainsFunc(p.answers, outranks)
-		claimed = claimed || v.fit[i] && said.AwayMS != nil && (said.Level || said.Last == wire.LastHere)
-	}
-	for i := range v.fit {
-		v.fit[i] = v.fit[i] || p.mute[i] && !claimed
 	}
 	return v
 }
@@ -99,8 +92,8 @@ func (p *pull) checkSource() error {
 	}
 	p.Store.Peek(func() { known.Clock = p.Store.Clock() })
 	answers := make([]*wire.Policy, len(parents))
-	mute := p.Link.AskPolicies(p.ctx, parents, known, func(i int, said wire.Policy) { answers[i] = &said })
-	v := poll{parents, answers, mute, &st.Meta, len(known.Clock) > 0, p.Store.AcceptStaleData, s.passed}.judge()
+	p.Link.AskPolicies(p.ctx, parents, known, func(i int, said wire.Policy) { answers[i] = &said })
+	v := poll{parents, answers, &st.Meta, len(known.Clock) > 0, p.Store.AcceptStaleData, s.passed}.judge()
 	s.silent = v.silent
 	switch other := slices.Index(v.fit, true); {
 	case v.fit[slices.Index(parents, p.address)]:

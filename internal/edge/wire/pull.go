@@ -24,7 +24,7 @@ type Pull struct {
 	Declared *Declared       // nil for a tablet, which serves no tokens
 	// FormerTokens show that a tablet has been other edges, under whose names its outbox still has streams.
 	FormerTokens []string
-	// Vouchers says that the edge takes them. It travels as the header AcceptVouchers, which release 2.0 ignores.
+	// Vouchers says that the edge takes them. It travels as the header AcceptVouchers.
 	Vouchers bool
 }
 

@@ -70,7 +70,7 @@ type Hello struct {
 	Declared json.RawMessage `json:"declared,omitempty"`
 	// Stalled says that the parent takes no edits, as when its disk is full.
 	Stalled bool `json:"stalled,omitempty"`
-	// CutNoticeMS is how long after a cut of its own the parent may still give commits no lag. Release 2.0 does not say.
+	// CutNoticeMS is how long after a cut of its own the parent may still give commits no lag.
 	CutNoticeMS int64 `json:"cut_notice_ms,omitempty"`
 	// FormerTags are the stream tags of the pull's good former tokens. It has those edges' receipts too.
 	FormerTags []uint32 `json:"former_tags,omitempty"`

@@ -56,7 +56,7 @@ func (l *Line) Freeze(host string) {
 	l.SetCut(host, true)
 }
 
-// SetMissing makes a host answer 404 to a path, as an older release would.
+// SetMissing makes a host answer 404 to a path, as a proxy may.
 func (l *Line) SetMissing(host, path string) { l.missing.Store(host + path) }
 
 // SetCut makes a black hole of the way to a host, or ends that. The calls in progress are never heard of again.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/auth/token"
@@ -264,13 +265,10 @@ func TestAReportIsNoVisit(t *testing.T) {
 }
 
 func TestAnEmptyEdgeFindsItsLastParentWhereverThatIsInItsList(t *testing.T) {
-	mute := func(y yard, m *sim.Member) { y.quarry.Line.SetMissing(m.Name, wire.PolicyPath) }
 	restart := func(m *sim.Member) { m.PowerCut(); m.Start() }
 	for name, mislead := range map[string]func(y yard, former, last *sim.Member){
-		"the former restarts":      func(_ yard, former, _ *sim.Member) { restart(former) },
-		"both restart":             func(_ yard, former, last *sim.Member) { restart(last); restart(former) },
-		"the former has no policy": func(y yard, former, _ *sim.Member) { mute(y, former) },
-		"the last has no policy":   func(y yard, _, last *sim.Member) { mute(y, last) },
+		"the former restarts": func(_ yard, former, _ *sim.Member) { restart(former) },
+		"both restart":        func(_ yard, former, last *sim.Member) { restart(last); restart(former) },
 		"the former has a report": func(y yard, former, _ *sim.Member) {
 			y.Must(former.Node().Parent().Report(&token.Grant{Name: "quarry"}, wire.Report{}))
 		},
@@ -361,7 +359,7 @@ func TestACopiedEdgeIsNotDrawnToAParentThatIsBehindIt(t *testing.T) {
 	})
 }
 
-func TestARefilledEdgeKeepsAParentThatHasNoPolicy(t *testing.T) {
+func TestAnEmptyEdgeWaitsForALastParentWhoseProxyAnswersForIt(t *testing.T) {
 	story(t, func(y yard) {
 		y.atQuarry().put(wagon, "fit", "")
 		y.settle()
@@ -370,6 +368,10 @@ func TestARefilledEdgeKeepsAParentThatHasNoPolicy(t *testing.T) {
 		y.awaitValue(y.c, wagon, "hot axle box")
 		y.quarry.Line.SetMissing(y.a.Name, wire.PolicyPath)
 		y.quarry.Restore(sim.NewDisk().Image())
+		if y.Sleep(2 * time.Minute); y.quarry.Status().Ready {
+			y.T.Fatalf("it has filled, with %+v", y.quarry.Status().Edge)
+		}
+		y.quarry.Line.SetMissing("", "")
 		y.quarry.Settle()
 		y.atQuarry().want(wagon, "hot axle box")
 	})

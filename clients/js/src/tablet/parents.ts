@@ -8,14 +8,13 @@ import { encodeClock } from "./requests.js";
 
 const neverMs = 2 ** 42;
 
-/** A parent is `mute` if it has no such call. It is a source unless another claims the tablet. */
-type Answer = { url: string; said?: Policy; mute?: boolean; failure?: DepotError };
+type Answer = { url: string; said?: Policy; failure?: DepotError };
 
 function askAll(link: Link, question: object, signal: AbortSignal): Promise<Answer[]> {
   const ask = (url: string) =>
     link.policy(url, question, signal).then(
       (said) => ({ url, said }),
-      (thrown) => ({ url, mute: thrown?.status === 404, failure: asDepotError(thrown) }),
+      (thrown) => ({ url, failure: asDepotError(thrown) }),
     );
   return Promise.all(link.parents().map(ask));
 }
@@ -35,13 +34,13 @@ export async function sources(link: Link, search: Search, signal: AbortSignal): 
   if (link.urls.length === 1) return link.urls;
   const emptyMs = search.silent ? Math.floor(performance.now() - search.began) : 0;
   const answers = await askAll(link, { empty: true, ...(emptyMs > 0 && { empty_ms: emptyMs }) }, signal);
-  const failures = answers.flatMap(({ failure, mute }) => (failure && !mute ? [failure] : []));
+  const failures = answers.flatMap(({ failure }) => failure ?? []);
   search.silent = undefined;
   if (failures.length === answers.length) throw failures.reduce(moreTelling);
   search.silent = answers.find(({ said }) => !said)?.url;
   const all = answers.flatMap(({ said }) => receiptsIn(said));
-  const whole = answers.filter(({ url, said, mute }) => {
-    if (!said) return mute;
+  const whole = answers.filter(({ url, said }) => {
+    if (!said) return false;
     const elsewhere = said.last === "elsewhere" || url !== (link.preferred ?? url);
     if (search.silent && elsewhere && !said.level) return false;
     if (answers.some((other) => outranks(other.said, said))) return false;
@@ -52,8 +51,7 @@ export async function sources(link: Link, search: Search, signal: AbortSignal): 
   if (whole.length === 0 && search.silent)
     throw refusal("syncing", `${search.silent} does not answer, and may have had what the other parents lack`);
   if (whole.length === 0) throw refusal("syncing", "its last parent lacks writes of this tablet that another has");
-  const claimed = whole.some(({ said }) => said?.level || said?.last === "here");
-  return whole.filter(({ mute }) => !(mute && claimed)).map(({ url }) => url);
+  return whole.map(({ url }) => url);
 }
 
 function outranks(one?: Policy, other?: Policy): boolean {

@@ -8,7 +8,6 @@ import { answerMs, type Link } from "./link.js";
 import { keepValues, takesMarkers } from "./markers.js";
 import { samePrefixes } from "./prefixes.js";
 import { type Change, isEmpty, nothing } from "./record.js";
-import { refusal } from "./refusal.js";
 import { encodePull, hashRecord } from "./requests.js";
 import { nextToHandOver, rememberRecalled } from "./retries.js";
 import { noteShed } from "./shed.js";
@@ -97,10 +96,7 @@ export class Pull {
     // Release 2.0 filled stores without them. If this fails, the next pull tries again.
     if (installs > 0) return hasRecalled ? undefined : this.#recall(this.#token, recalled).catch(() => undefined);
     await Promise.allSettled(this.db.pushes); // those of the last store may yet add to the list
-    await this.#recall(this.#token, recalled).catch((error) => {
-      if (error?.status !== 404) throw error;
-      throw refusal("syncing", `${this.url} cannot list idempotency keys: upgrade it from release 2.0 to fill a tablet`);
-    });
+    await this.#recall(this.#token, recalled);
     for (const token of this.db.formerTokens.filter((former) => former !== this.#token))
       await this.#recall(token, "").catch((error) => (error?.status === 401 ? undefined : Promise.reject(error)));
   }
