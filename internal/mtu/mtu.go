@@ -17,10 +17,11 @@ import (
 const (
 	// SmallSegment fits in the 1,280 bytes that any line for IPv6 must carry.
 	SmallSegment = 1200
-	// smallFor is how long after a stall calls stay small. A line that is still narrow then costs one more stall.
+	// smallFor is how long calls stay small once that has proved right. If it still is, that then costs one more stall.
 	smallFor = time.Hour
-	// suspectFor is how soon a second stall must follow one that a cut could have caused.
-	suspectFor = 2 * time.Minute
+	// trialFor is how long they do after a stall that may have had another cause, and trialEvery how often they try that
+	// in vain.
+	trialFor, trialEvery = 30 * time.Second, 10 * time.Minute
 	// stallMin is the least age at which a connection has stalled, and was not just closed in the middle of a loss.
 	stallMin = 2 * time.Second
 	// youngBytes is the most that a connection can have carried one way, if no full packet has gone that way.
@@ -37,7 +38,7 @@ type Dialer struct {
 // Dial makes a TCP connection as base would.
 func (d *Dialer) Dial(ctx context.Context, base net.Dialer, address string) (net.Conn, error) {
 	d.mu.Lock()
-	small := d.lines[address].isNarrow(time.Now())
+	small := d.lines[address].callsSmall(time.Now())
 	d.mu.Unlock()
 	if control := base.Control; small {
 		base.Control = func(network, address string, socket syscall.RawConn) error {
@@ -68,7 +69,7 @@ func (d *Dialer) Narrow() (addresses []string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for c := range d.small {
-		if stateOf(c.TCPConn).received > 0 {
+		if d.lines[c.address].narrow && stateOf(c.TCPConn).received > 0 {
 			addresses = append(addresses, c.address)
 		}
 	}
@@ -84,16 +85,28 @@ type conn struct {
 }
 
 func (c *conn) Close() error {
-	d, now, found := c.dialer, time.Now(), noStall
-	if now.Sub(c.opened) >= stallMin {
-		found = stateOf(c.TCPConn).stall()
-	}
-	err := c.TCPConn.Close()
+	d, now, last := c.dialer, time.Now(), stateOf(c.TCPConn)
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if found != noStall && !d.small[c] {
-		d.lines[c.address] = d.lines[c.address].after(found, now)
+	switch age := now.Sub(c.opened); {
+	case d.small[c]:
+		if delete(d.small, c); last.received > 0 {
+			d.lines[c.address] = d.lines[c.address].answered()
+		}
+	case age >= stallMin && last.stall() != noStall:
+		d.lines[c.address] = d.lines[c.address].stalled(last.stall(), d.hears(c.address, age), now)
 	}
-	delete(d.small, c)
-	return err
+	d.mu.Unlock()
+	return c.TCPConn.Close()
+}
+
+// hears reports whether small packets have come from an address within some time. It needs mu.
+func (d *Dialer) hears(address string, within time.Duration) bool {
+	for c := range d.small {
+		if c.address == address {
+			if s := stateOf(c.TCPConn); s.received > 0 && s.quietFor < within/2 {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -2,6 +2,7 @@ package mtu
 
 import (
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,8 +28,8 @@ func stateOf(c *net.TCPConn) (s state) {
 		sent := info.Bytes_sent - info.Bytes_retrans
 		s = state{
 			acknowledged: info.Bytes_acked, received: info.Bytes_received, unacknowledged: sent - min(sent, info.Bytes_acked),
-			retransmissions: info.Total_retrans,
-			gapThere:        info.Sacked > 0, gapHere: info.Rcv_ooopack > 0 && memory > 0 && readable == 0,
+			retransmissions: info.Total_retrans, quietFor: time.Duration(info.Last_data_recv) * time.Millisecond,
+			gapThere: info.Sacked > 0, gapHere: info.Rcv_ooopack > 0 && memory > 0 && readable == 0,
 		}
 	})
 	return s

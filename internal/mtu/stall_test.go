@@ -6,34 +6,47 @@ import (
 )
 
 // The scenes of Public14 have real lines.
-func TestOnlyAStallOfLargePacketsMakesALineNarrow(t *testing.T) {
-	lost := state{unacknowledged: 1500, retransmissions: 4}
+func TestWhatEachStallShows(t *testing.T) {
 	for name, c := range map[string]struct {
-		closed []state
-		apart  time.Duration
-		narrow bool
+		state
+		want stall
 	}{
-		"a sound call":                     {closed: []state{{acknowledged: 2000, received: 3000}}},
-		"only its small tail has arrived":  {closed: []state{{unacknowledged: 1500, retransmissions: 4, gapThere: true}}, narrow: true},
-		"only the answer's tail has come":  {closed: []state{{acknowledged: 1500, gapHere: true}}, narrow: true},
-		"one loss that is being made good": {closed: []state{{unacknowledged: 1500, retransmissions: 1, gapThere: true}}},
-		"a cut as the call began":          {closed: []state{lost}},
-		"the same twice running":           {closed: []state{lost, lost}, apart: time.Minute, narrow: true},
-		"the same twice in a day":          {closed: []state{lost, lost}, apart: 8 * time.Hour},
-		"small packets are lost too":       {closed: []state{{unacknowledged: 5, retransmissions: 4}, {unacknowledged: 5, retransmissions: 4}}},
-		"a cut of a busy, lossy link": {closed: []state{
-			{acknowledged: 1 << 20, received: 1 << 20, unacknowledged: 9000, retransmissions: 9, gapThere: true, gapHere: true},
-		}},
+		"a sound call":                     {state{acknowledged: 2000, received: 3000}, noStall},
+		"only its small tail has arrived":  {state{unacknowledged: 1500, retransmissions: 4, gapThere: true}, overtaken},
+		"only the answer's tail has come":  {state{acknowledged: 1500, gapHere: true}, overtaken},
+		"one loss that is being made good": {state{unacknowledged: 1500, retransmissions: 1, gapThere: true}, noStall},
+		"nothing has arrived":              {state{unacknowledged: 1500, retransmissions: 4}, unanswered},
+		"nothing has come back":            {state{acknowledged: 1500}, unanswered},
+		"small packets are lost too":       {state{unacknowledged: 5, retransmissions: 4}, noStall},
+		"a cut of a busy, lossy link": {
+			state{acknowledged: 1 << 20, received: 1 << 20, unacknowledged: 9000, retransmissions: 9, gapThere: true, gapHere: true}, noStall,
+		},
 	} {
-		var l line
-		now := time.Unix(1_800_000_000, 0)
-		for _, s := range c.closed {
-			if now = now.Add(c.apart); s.stall() != noStall {
-				l = l.after(s.stall(), now)
-			}
+		if got := c.stall(); got != c.want {
+			t.Errorf("%s: the stall is %d, want %d", name, got, c.want)
 		}
-		if l.isNarrow(now) != c.narrow || l.isNarrow(now.Add(smallFor)) {
-			t.Errorf("%s: the line is %+v", name, l)
+	}
+}
+
+func TestALineIsCalledNarrowOnlyOnceSmallPacketsHaveOutdoneLargeOnes(t *testing.T) {
+	var l line
+	now := time.Unix(1_800_000_000, 0)
+	for i, step := range []struct {
+		after                     time.Duration
+		how                       stall
+		smallWorks, small, narrow bool
+	}{
+		{how: unanswered, small: true},
+		{after: trialFor, how: unanswered}, // the peer hangs, so the trial was in vain
+		{after: trialEvery, how: unanswered, small: true},
+		{after: trialFor, how: unanswered, smallWorks: true, small: true, narrow: true},
+		{after: time.Second, how: unanswered, small: true, narrow: true}, // a call that had begun before
+		{after: smallFor, how: unanswered, small: true},
+		{after: trialFor, how: overtaken, small: true, narrow: true},
+	} {
+		now = now.Add(step.after)
+		if l = l.stalled(step.how, step.smallWorks, now); l.callsSmall(now) != step.small || l.narrow != step.narrow {
+			t.Fatalf("step %d: the line is %+v", i, l)
 		}
 	}
 }

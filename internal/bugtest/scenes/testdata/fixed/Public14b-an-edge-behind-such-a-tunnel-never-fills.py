@@ -44,8 +44,8 @@ def main():
         def play(edge):
             if wait(lambda: values(edge, "wagon/7"), 120):
                 edge.put("wagon/" + edge.name, os.urandom(50_000).hex())
-                if wait(lambda: values(york, "wagon/" + edge.name), 120) and "packets_dropped" in edge.conditions():
-                    seen[edge.name] = round(time.time() - began)
+                if wait(lambda: values(york, "wagon/" + edge.name), 120):
+                    seen[edge.name] = (round(time.time() - began), "packets_dropped" in edge.conditions())
 
         ports = {"up": UP, "down": DOWN, "both": BOTH, "plain-up": PLAIN_UP, "plain-down": PLAIN_DOWN}
         plays = []
@@ -56,7 +56,9 @@ def main():
             plays[-1].start()
         for thread in plays:
             thread.join()
-        return len(seen) == len(ports), f"of {list(ports)}, these got through and said why, in so many seconds: {seen}"
+        # If not even the small end of a message arrives, only a second stall shows the cause.
+        held = len(seen) == len(ports) and all(seen[name][1] for name in ("up", "both", "plain-down"))
+        return held, f"of {list(ports)}, these got through in so many seconds, and said why or not: {seen}"
 
 
 enter_tunnel(f"tcp dport {{ {UP}, {BOTH}, {PLAIN_UP} }}", f"tcp sport {{ {DOWN}, {BOTH}, {PLAIN_DOWN} }}")
