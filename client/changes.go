@@ -20,11 +20,12 @@ type Edit struct {
 	Batch string `json:"batch"`
 	Op    string `json:"op"` // "put", "delete", "patch" or "delete_doc"
 	// JSON and Binary are the value as the API spells it. See Value.
-	JSON   json.RawMessage `json:"value,omitempty"`
-	Binary []byte          `json:"value_base64,omitempty"`
-	Member string          `json:"member"`
-	Author string          `json:"author"`
-	Time   time.Time       `json:"time"`
+	JSON    json.RawMessage `json:"value,omitempty"`
+	Binary  []byte          `json:"value_base64,omitempty"`
+	Member  string          `json:"member"`
+	Author  string          `json:"author"`
+	Time    time.Time       `json:"time"`
+	SavedAt *time.Time      `json:"saved_at,omitempty"` // as in a Sibling
 
 	// With [IncludeDocs], these are as in the [Document] that was edited, as it is now.
 	Doc       json.RawMessage `json:"doc,omitempty"`

@@ -39,10 +39,11 @@ type Conflict struct {
 // A FieldValue is one side of a conflict. The rest of it says where, by whom
 // and when the value was written, and decides nothing.
 type FieldValue struct {
-	Value  json.RawMessage `json:"value"`
-	Member string          `json:"member"`
-	Author string          `json:"author"`
-	Time   time.Time       `json:"time"`
+	Value   json.RawMessage `json:"value"`
+	Member  string          `json:"member"`
+	Author  string          `json:"author"`
+	Time    time.Time       `json:"time"`
+	SavedAt *time.Time      `json:"saved_at,omitempty"` // as in a Sibling
 }
 
 var (

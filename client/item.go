@@ -40,6 +40,8 @@ type Sibling struct {
 	Member string
 	Author string // the name in the writer's token
 	Time   time.Time
+	// SavedAt is when an edge saved it, by its own clock, or nil. Time is then when a member entered it.
+	SavedAt *time.Time
 }
 
 // A JSONValue is a value as the API spells it: "value" when it is valid UTF-8,
@@ -69,14 +71,15 @@ func (v JSONValue) Bytes() []byte {
 type jsonSibling struct {
 	Dot string `json:"dot"`
 	JSONValue
-	Member string    `json:"member"`
-	Author string    `json:"author"`
-	Time   time.Time `json:"time"`
+	Member  string     `json:"member"`
+	Author  string     `json:"author"`
+	Time    time.Time  `json:"time"`
+	SavedAt *time.Time `json:"saved_at,omitempty"`
 }
 
 // MarshalJSON writes s as the API does.
 func (s Sibling) MarshalJSON() ([]byte, error) {
-	return json.Marshal(jsonSibling{s.Dot, NewJSONValue(s.Value), s.Member, s.Author, s.Time})
+	return json.Marshal(jsonSibling{s.Dot, NewJSONValue(s.Value), s.Member, s.Author, s.Time, s.SavedAt})
 }
 
 // UnmarshalJSON reads a sibling as the API writes it.
@@ -89,7 +92,9 @@ func (s *Sibling) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-func (j jsonSibling) sibling() Sibling { return Sibling{j.Dot, j.Bytes(), j.Member, j.Author, j.Time} }
+func (j jsonSibling) sibling() Sibling {
+	return Sibling{j.Dot, j.Bytes(), j.Member, j.Author, j.Time, j.SavedAt}
+}
 
 // A jsonItem decodes an Item without [Sibling.UnmarshalJSON], which has encoding/json go through each value twice more.
 type jsonItem struct {

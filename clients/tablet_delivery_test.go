@@ -29,7 +29,7 @@ func TestATabletKeepsSyncing(t *testing.T) {
 	}{
 		{"pushes", shrinksItsPushes}, {"hashes", sendsFewerHashes}, {"turns", givesEachStreamATurn}, {"report", pullsAfterARefusedReport},
 		{"frozen", takesTheLeadFromASilentTab}, {"reserve", reopensOnAFullDevice}, {"stalled", leavesAStalledParent},
-		{"last", fillsFromItsLastParent},
+		{"last", fillsFromItsLastParent}, {"dated", keepsTheTimeOfEachSave},
 		{"source", fillsFromAParentWithItsWrites}, {"thins", thinsNothingForSavesSetAside}, {"dead", storesNoDeadParts},
 		{"watches", sendsAmongWatches},
 	} {
@@ -227,6 +227,22 @@ func fillsFromItsLastParent(y *yard) {
 	y.setOnline(true)
 	y.openTab().run(`await tablet.ready()`)
 	y.want("the pulls from the parent that is cut off", int(pulls.Load()), 0)
+}
+
+func keepsTheTimeOfEachSave(y *yard) {
+	tab := y.offlineTab()
+	saved := tab.run(`
+		await tablet.put(P + "wagon", "stopped");
+		await tablet.patch(P + "stock", { n: inc(4) });
+		return (await tablet.get(P + "wagon")).siblings[0].time`)
+	y.patch(y.atYork, "stock", `{"n":"none"}`)
+	y.setOnline(true)
+	got := tab.run(`await tablet.flush(); return (await tablet.get(P + "wagon")).siblings[0].saved_at`)
+	y.want("its time once it is made", got, saved)
+	tab.run(`await eventually(async () => {
+		const { conflicts } = await tablet.getDoc(P + "stock");
+		return conflicts[0]?.values.filter(({ saved_at, time }) => saved_at <= time).map(({ value }) => value);
+	}, [4])`)
 }
 
 func thinsNothingForSavesSetAside(y *yard) {

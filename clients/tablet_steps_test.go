@@ -72,9 +72,9 @@ func spellOutcome(o outboxtest.Outcome) string {
 	for _, p := range o.Pushes {
 		text += fmt.Sprintf("\n\ta push of %s from %d, for member %d on disk %d, with the clock %v, oldest: %t, unblock: %t:",
 			outboxtest.Spell(p.Stream), p.First, p.Home, p.Disk, p.Clock, p.Oldest, p.Unblock)
-		for _, op := range p.Ops {
+		for i, op := range p.Ops {
 			after := slices.SortedFunc(slices.Values(op.After), causal.Dot.Compare)
-			text += fmt.Sprintf(" %d writes after %v;", len(op.Writes), slices.DeleteFunc(after, isSpare))
+			text += fmt.Sprintf(" %d writes at %d after %v;", len(op.Writes), p.SavedAt(i), slices.DeleteFunc(after, isSpare))
 		}
 	}
 	return text

@@ -205,6 +205,9 @@ func (a *answer) source(v *causal.Version) {
 	a.raw(`,"member":`).quote(cmp.Or(by.Edge, a.backend.WrittenAt(v)))
 	a.raw(`,"author":`).quote(by.Name).raw(`,"time":"`)
 	a.buf = append(appendTime(a.buf, time.UnixMilli(v.Time).UTC()), '"')
+	if by.SavedAt > 0 {
+		a.buf = append(appendTime(a.raw(`,"saved_at":"`).buf, time.UnixMilli(by.SavedAt).UTC()), '"')
+	}
 }
 
 // appendTime writes a time in UTC to the millisecond. A layout for that would take three times as long.

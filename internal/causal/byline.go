@@ -11,7 +11,7 @@ import (
 const NameBytesMax = 64
 
 // AuthorBytesMax bounds an encoded Byline, which is stored with every version.
-const AuthorBytesMax = 2*(NameBytesMax+1) + 18 + ancestryBytesMax
+const AuthorBytesMax = 2*(NameBytesMax+1) + 18 + savedAtBytesMax + ancestryBytesMax
 
 // A Byline says who made an edit. Batches, versions and running sums hold its encoding as their Author,
 // of which the kernel reads only the label. For a member's own client, that is just the name.
@@ -29,17 +29,27 @@ type Byline struct {
 	// A home sets it from level 4 on. It goes by the version and not by the reader's level, so no dot or ETag changes
 	// at a raise.
 	ByLabel bool
+	// SavedAt is when the edge saved the write, in Unix milliseconds by its own clock, or zero. A home keeps it from
+	// level 4 on. It orders nothing.
+	SavedAt int64
 }
+
+// SavedAtMax is the end of the year 9999, which is the last that the API can spell. It takes savedAtBytesMax.
+const SavedAtMax, savedAtBytesMax = 253_402_300_799_999, 7
 
 // A labelled byline's flags. They are left out if none is set and no ancestry follows.
 const (
-	flagRemade = 1 << iota
-	_
+	flagRemade  = 1 << iota
+	flagSavedAt // which comes next
 	flagByLabel
-	knownFlags = flagRemade | flagByLabel
+	knownFlags = flagRemade | flagSavedAt | flagByLabel
 )
 
-func (b Byline) flags() uint64 { return flag(b.Remade, flagRemade) | flag(b.ByLabel, flagByLabel) }
+// flags leaves out a SavedAt that is no date. A wrong clock must not keep a write from being made.
+func (b Byline) flags() uint64 {
+	dated := 0 < b.SavedAt && b.SavedAt <= SavedAtMax
+	return flag(b.Remade, flagRemade) | flag(dated, flagSavedAt) | flag(b.ByLabel, flagByLabel)
+}
 
 // Encode returns b as an Author.
 func (b Byline) Encode() []byte { return b.EncodeWith(Ancestry{}) }
@@ -54,10 +64,15 @@ func (b Byline) EncodeWith(ancestry Ancestry) []byte {
 		return []byte(b.Name)
 	}
 	author := b.Label.Append(codec.AppendBytes(append([]byte(b.Name), 0), b.Edge))
+	flags := b.flags()
+	if flags != 0 || !ancestry.Empty() {
+		author = codec.AppendUint(author, flags)
+	}
+	if flags&flagSavedAt != 0 {
+		author = codec.AppendUint(author, b.SavedAt)
+	}
 	if !ancestry.Empty() {
-		return ancestry.Append(codec.AppendUint(author, b.flags()))
-	} else if b.flags() != 0 {
-		return codec.AppendUint(author, b.flags())
+		return ancestry.Append(author)
 	}
 	return author
 }
@@ -68,29 +83,32 @@ func ParseByline[S ~string | ~[]byte](author S) Byline {
 	if !labelled {
 		return Byline{Name: name}
 	}
-	edge, label, flags, _ := parseLabelled([]byte(rest))
-	return Byline{name, string(edge), label, flags&flagRemade != 0, flags&flagByLabel != 0}
+	edge, label, flags, savedAt, _ := parseLabelled([]byte(rest))
+	return Byline{name, string(edge), label, flags&flagRemade != 0, flags&flagByLabel != 0, int64(savedAt)}
 }
 
 // parseLabelled reads what follows the name. It returns nothing if that is malformed.
-func parseLabelled(rest []byte) (edge []byte, label Dot, flags uint64, ancestry []byte) {
+func parseLabelled(rest []byte) (edge []byte, label Dot, flags, savedAt uint64, ancestry []byte) {
 	r := codec.NewReader(rest)
 	if edge = r.Bytes(); len(edge) == 0 && !r.Failed() {
-		return nil, Dot{}, 0, r.Rest()
+		return nil, Dot{}, 0, 0, r.Rest()
 	}
 	if label = ReadDot(r); r.More() {
 		flags = r.Uint()
 	}
-	if r.Failed() || flags&^knownFlags != 0 {
-		return nil, Dot{}, 0, nil
+	if flags&flagSavedAt != 0 {
+		savedAt = r.Uint()
 	}
-	return edge, label, flags, r.Rest()
+	if r.Failed() || flags&^knownFlags != 0 || savedAt > SavedAtMax {
+		return nil, Dot{}, 0, 0, nil
+	}
+	return edge, label, flags, savedAt, r.Rest()
 }
 
 // ancestryIn returns the encoded Ancestry of an author, which most lack.
 func ancestryIn(author []byte) (ancestry []byte) {
 	if _, rest, labelled := bytes.Cut(author, []byte{0}); labelled {
-		_, _, _, ancestry = parseLabelled(rest)
+		_, _, _, _, ancestry = parseLabelled(rest)
 	}
 	return ancestry
 }
@@ -114,7 +132,7 @@ func (v *Version) ShownDot() Dot {
 // labelIn returns the label in an author, which is zero if it has none, and its flags. It allocates nothing.
 func labelIn(author []byte) (label Dot, flags uint64) {
 	if end := bytes.IndexByte(author, 0); end >= 0 {
-		_, label, flags, _ = parseLabelled(author[end+1:])
+		_, label, flags, _, _ = parseLabelled(author[end+1:])
 	}
 	return label, flags
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/demo"
@@ -145,6 +146,24 @@ func TestAnEdgeWithSeveralParentsIsNotCalledSilentWhileItMayBeAtAnother(t *testi
 			y.open(y.york.console(""))
 			y.wantQuarry("leeds", "connected")
 		})
+	}
+}
+
+func TestAnEdgesEditShowsWhenItWasSavedAndNotWhenItArrived(t *testing.T) {
+	y := startQuarry(t, 1)
+	quarry := connect(t, y.quarry.URL, y.quarry.Token)
+	y.quarry.Line.Isolate(shaper.Reset, 0)
+	quarry.patch("wagon/7", `{"status":"fit"}`)
+	time.Sleep(2 * time.Millisecond) // so that the two times differ
+	y.york.patch("wagon/7", `{"status":"stopped"}`)
+	y.quarry.Line.Heal()
+	for _, site := range []*depot{y.york, quarry} {
+		y.open("about:blank")
+		y.open(site.console("view=documents&key=wagon/7"))
+		y.await(`(() => {
+			const at = (name) => [...document.querySelectorAll(".source")].find((s) => s.querySelector("b").textContent === name);
+			return at("quarry")?.querySelector("time[title]")?.dateTime < at("york")?.querySelector("time").dateTime;
+		})()`)
 	}
 }
 

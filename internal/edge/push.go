@@ -109,6 +109,7 @@ func (p *pusher) assemble(ctx context.Context, order outbox.Order) (request wire
 		}
 	}
 	var position uint64
+	order.Dated = store.State().SavedAt
 	err := store.DB.View(ctx, func() (err error) {
 		request, position, err = store.State().Outbox.Assemble(order, store.Tables, store.Clock(), store.DB.Synced())
 		if token = store.Grant().Token; err == nil && !allows(store.Grant(), request) {

@@ -6,6 +6,8 @@ export interface Accepted {
   member: string;
   author: string;
   time: string;
+  /** When an edge saved it, by its own clock. `time` is then when a member entered it. */
+  saved_at?: string;
 }
 
 /** One value that nothing has overwritten. `text` is set if the bytes are UTF-8. */

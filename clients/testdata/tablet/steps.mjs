@@ -16,6 +16,7 @@ const dotsOf = (numbers = {}) => Object.entries(numbers).map(([origin, counter])
 // The steps give the time and the new streams. No pause is waited out, and nothing is made durable.
 let [now, drawn] = [0, ""];
 performance.now = () => now;
+Date.now = () => 1_800_000_000_000 + now;
 crypto.getRandomValues = (bytes) => (bytes.length === 5 ? fromHex(drawn.slice(6)) : bytes);
 globalThis.setTimeout = (wake) => queueMicrotask(wake);
 const { transaction } = IDBDatabase.prototype;
@@ -70,7 +71,7 @@ class Player {
   }
 
   async link({ parent, disk }) {
-    const hello = { parent, disk, edge: "van", stream_tag: this.tag, members: {} };
+    const hello = { parent, disk, edge: "van", stream_tag: this.tag, members: {}, saved_at: true };
     await this.db.write((tx) => {
       tx.table("meta").put(hello, "hello");
       greetStreams(tx.head, hello, "token", []);

@@ -39,6 +39,14 @@ func Preview(value []byte) string {
 
 func Timestamp(t time.Time) string { return t.Local().Format(time.DateTime) }
 
+// Saved returns when an edit was made: at its edge if that is known, or else at the member that entered it.
+func Saved(atEdge *time.Time, entered time.Time) string {
+	if atEdge != nil {
+		return Timestamp(*atEdge)
+	}
+	return Timestamp(entered)
+}
+
 // Count spells a number of things, as in "1 key" or "2,000 keys".
 func Count[N int | int64](n N, noun string) string {
 	if n != 1 {

@@ -29,7 +29,7 @@ func showDocument(w io.Writer, doc client.Document) {
 			if v.Author != "" {
 				from += " by " + display.Printable([]byte(v.Author))
 			}
-			fmt.Fprintf(w, "[%d] from %s at %s: %s\n", i+1, from, display.Timestamp(v.Time), display.Printable(v.Value))
+			fmt.Fprintf(w, "[%d] from %s at %s: %s\n", i+1, from, display.Saved(v.SavedAt, v.Time), display.Printable(v.Value))
 		}
 	}
 	if doc.Partial {

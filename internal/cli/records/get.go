@@ -87,7 +87,7 @@ func hasSiblings(item client.Item, so string) error {
 func showSiblings(w io.Writer, item client.Item) {
 	fmt.Fprintf(w, "%s has %s\n", item.Key, display.Count(len(item.Siblings), "sibling"))
 	for i, s := range item.Siblings {
-		fmt.Fprintf(w, "\n[%d] from %s at %s, dot %s\n", i+1, s.Member+byAuthor(s.Author), display.Timestamp(s.Time), s.Dot)
+		fmt.Fprintf(w, "\n[%d] from %s at %s, dot %s\n", i+1, s.Member+byAuthor(s.Author), display.Saved(s.SavedAt, s.Time), s.Dot)
 		fmt.Fprintf(w, "    %s\n", strings.ReplaceAll(display.Printable(s.Value), "\n", "\n    "))
 	}
 	fmt.Fprintf(w, "\ncontext: %s\n", item.Context)

@@ -115,7 +115,7 @@ func (r receipt) print(t *terminal.Terminal, did string, asJSON bool) error {
 		t.Printf("it had: %s\n", display.Printable(r.Fields))
 	}
 	for _, s := range r.Replaced {
-		t.Printf("it was (from %s at %s): %s\n", s.Member, display.Timestamp(s.Time), display.Printable(s.Value))
+		t.Printf("it was (from %s at %s): %s\n", s.Member, display.Saved(s.SavedAt, s.Time), display.Printable(s.Value))
 	}
 	return nil
 }

@@ -57,7 +57,7 @@ const recordsHeader = "KEY\tMEMBER\tTIME\tVALUE"
 
 func siblingRows(item client.Item) (rows string) {
 	for _, s := range item.Siblings {
-		rows += fmt.Sprintf("%s\t%s\t%s\t%s\n", item.Key, s.Member, display.Timestamp(s.Time), display.Preview(s.Value))
+		rows += fmt.Sprintf("%s\t%s\t%s\t%s\n", item.Key, s.Member, display.Saved(s.SavedAt, s.Time), display.Preview(s.Value))
 	}
 	return rows
 }

@@ -1,6 +1,6 @@
 // Siblings side by side: keep one whole, or merge them field by field.
-import { html, useMemo } from "./ui.js";
-import { count, excerpt, moment } from "./format.js";
+import { html, Saved, useMemo } from "./ui.js";
+import { count, excerpt } from "./format.js";
 import { Editor, useText } from "./editor.js";
 import { compare, leaves, merge } from "./json.js";
 
@@ -26,7 +26,7 @@ export function Conflict({ siblings, form = {}, setForm, write, children }) {
       ${differing.length > 0 ? `Keep one, or choose a value for the ${count(differing.length, "marked field")}.` : "Keep one, or write what replaces them."}</p>
     <div class="siblings" tabindex="0" role="region" aria-label="Siblings">
       <table>
-        <thead><tr><td></td>${siblings.map((s) => html`<th scope="col">${s.member}${s.author && html`<span class="quiet"> by ${s.author}</span>`}<time class="quiet" datetime=${s.time}>${moment(s.time)}</time></th>`)}</tr></thead>
+        <thead><tr><td></td>${siblings.map((s) => html`<th scope="col">${s.member}${s.author && html`<span class="quiet"> by ${s.author}</span>`}<${Saved} class="quiet" source=${s} /></th>`)}</tr></thead>
         <tbody>
           ${tree
             ? rows.map((row, n) => html`<${Field} row=${row} group="field-${n}" siblings=${siblings} chosen=${choices[n]} locked=${box.edited} choose=${choose} />`)

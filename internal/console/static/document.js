@@ -1,6 +1,6 @@
 // A document, field by field. A save sends only the fields that were changed.
-import { html, saveOnEnter, submitted, useLayoutEffect, useMemo, useRef } from "./ui.js";
-import { count, moment } from "./format.js";
+import { html, Saved, saveOnEnter, submitted, useLayoutEffect, useMemo, useRef } from "./ui.js";
+import { count } from "./format.js";
 import { changeOf, editOfAdded, elementProblem, emptyForm, formOrNull, nameProblem } from "./edits.js";
 import { inside, isInteger, isPlain, label, outerOf, patchOf, replacing, rowsOf, setsOf } from "./fields.js";
 import { looksLikeJSON } from "./json.js";
@@ -47,8 +47,8 @@ export function Document({ item, form = emptyForm, setForm, write, children }) {
   </form>`;
 }
 
-const Source = ({ source: { author, member, time } }) =>
-  html`<span class="quiet source">${author && `${author} at `}<b>${member}</b>, <time datetime=${time}>${moment(time)}</time></span>`;
+const Source = ({ source, source: { author, member } }) =>
+  html`<span class="quiet source">${author && `${author} at `}<b>${member}</b>, <${Saved} source=${source} /></span>`;
 
 // Text is a box as tall as its text, up to a screenful.
 const Text = ({ value, onType, ...attributes }) => html`<textarea rows=${Math.min(Math.ceil(value.length / 30) + value.split("\n").length - 1 || 1, 20)}

@@ -1,7 +1,7 @@
 // One value or document. A write always carries the context of what is on the screen,
 // so it can never replace a value that its user was not shown.
-import { html, link, Problem, useEffect, useLayoutEffect, usePoll, useRef, useState } from "./ui.js";
-import { count, excerpt, moment } from "./format.js";
+import { html, link, Problem, Saved, useEffect, useLayoutEffect, usePoll, useRef, useState } from "./ui.js";
+import { count, excerpt } from "./format.js";
 import { Conflict } from "./conflict.js";
 import { Document } from "./document.js";
 import { draftOf, draftsSurviveReload, setDraft, useDrafts } from "./drafts.js";
@@ -143,7 +143,7 @@ function Single({ siblings: [sibling], form, setForm, write, children }) {
   const box = useText(sibling?.value ?? "", form?.typed, (typed) => setForm(typed === undefined ? null : { ...form, typed }));
   const binary = sibling && sibling.value === undefined;
   return html`
-    <p class="quiet">${sibling ? html`Saved at <b>${sibling.member}</b>${sibling.author && ` by ${sibling.author}`}, ${moment(sibling.time)}` : "This key has no value. Saving makes the record."}</p>
+    <p class="quiet">${sibling ? html`Saved at <b>${sibling.member}</b>${sibling.author && ` by ${sibling.author}`}, <${Saved} source=${sibling} />` : "This key has no value. Saving makes the record."}</p>
     ${binary && html`<p class="notice info">The value is not text ${excerpt(sibling)}. Saving here replaces it.</p>`}
     ${form?.overtaken && sibling && !binary && html`<div class="notice warning overtaken">Saving replaces the latest value:<pre>${excerpt(sibling, Infinity)}</pre></div>`}
     <${Editor} label="Value" box=${box} action="Save" ready=${box.edited || !sibling} write=${write}>${children}<//>`;

@@ -2,6 +2,7 @@
 import { h } from "./lib/preact.mjs";
 import { useEffect, useState } from "./lib/hooks.mjs";
 import htm from "./lib/htm.mjs";
+import { moment } from "./format.js";
 
 export { useEffect, useLayoutEffect, useMemo, useRef, useState } from "./lib/hooks.mjs";
 
@@ -69,6 +70,10 @@ addEventListener("click", (event) => {
 }, { capture: true });
 
 export const Problem = ({ error }) => error && html`<p class="notice critical" role="alert">${error.message}</p>`;
+
+// Saved shows when an edit was made. An edge's may have reached a depot much later.
+export const Saved = ({ source: { time, saved_at: saved }, ...rest }) =>
+  html`<time ...${rest} datetime=${saved ?? time} title=${saved && `By the edge's clock. It reached a depot at ${moment(time)}.`}>${moment(saved ?? time)}</time>`;
 
 export const Figure = ({ name, value, note }) => html`<div class="card"><dt>${name}</dt><dd class="value">${value}</dd><dd class="quiet">${note}</dd></div>`;
 

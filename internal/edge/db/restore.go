@@ -103,7 +103,7 @@ func (d *DB) skipTo(position uint64, cost Loss) {
 	d.applying.Lock()
 	defer d.applying.Unlock()
 	if d.applied.position < position {
-		d.applied = progress{position, max(d.applied.loss, cost)}
+		d.applied = progress{position, max(d.applied.loss, cost), d.applied.raised}
 	}
 }
 

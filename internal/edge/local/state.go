@@ -49,6 +49,8 @@ type Meta struct {
 	AcceptedStale bool `json:"accepted_stale,omitempty"`
 	// Disk is that of the parent's last hello.
 	Disk uint64 `json:"disk"`
+	// SavedAt is as in the parent's last hello.
+	SavedAt bool `json:"saved_at,omitempty"`
 	// Installed has the prefixes whose records are in the view.
 	Installed wire.Prefixes              `json:"installed"`
 	Members   map[causal.MemberID]string `json:"members"`

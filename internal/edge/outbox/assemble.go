@@ -23,7 +23,9 @@ type Order struct {
 	// Unshown has the labels for whose vouchers the home has asked.
 	Unshown *causal.Clock
 
-	Word Word
+	// The rest is for the caller to fill in. Dated says that the members take the operations' times.
+	Word  Word
+	Dated bool
 }
 
 // A Word is what an operator has allowed: for each measure, the stream's last operation at the time.
@@ -78,6 +80,9 @@ func (o Outbox) Assemble(
 			push.Hashes = []uint64{op.Follows}
 		}
 		push.Ops, push.Hashes = append(push.Ops, o.outgoing(op, order.Word)), append(push.Hashes, op.Hash)
+		if order.Dated {
+			push.Times = append(push.Times, op.Time)
+		}
 		bytes, position = bytes+bytesOf(op.Op), op.Position
 	}
 	if len(push.Ops) == 0 {
@@ -145,4 +150,6 @@ func (o Outbox) setFlags(push *wire.Push, order Order) {
 // isEmpty reports whether an operation has been lost, emptied or set aside.
 func isEmpty(op wire.Op) bool { return len(op.Writes) == 0 }
 
-func truncate(push *wire.Push, ops int) { push.Ops, push.Hashes = push.Ops[:ops], push.Hashes[:ops+1] }
+func truncate(push *wire.Push, ops int) {
+	push.Ops, push.Hashes, push.Times = push.Ops[:ops], push.Hashes[:ops+1], push.Times[:min(ops, len(push.Times))]
+}

@@ -18,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 )
@@ -58,10 +59,12 @@ type pull struct {
 	disk     uint64         // likewise
 	stalled  bool           // likewise
 	heard    int            // likewise, how many revocations its roster lacked
+	savedAt  bool           // likewise
 	declared *wire.Declared // what the edge has; nil if it wants no declarations
 	receipts []wire.Receipt // for the first hello
 	givenUp  [][2]string    // for every hello
 
+	takesSavedAt bool
 	takesMarkers bool
 	marked       bool // it has sent one, so its positions are no good to resume from
 	regained     int  // how many lost dictionaries had come back when it began
@@ -83,8 +86,9 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	defer done()
 	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)
 	s.inherit(former)
-	s.takesMarkers, s.regained = slices.Contains(req.Streams, wire.TakesMarkers), p.regained()
+	listed := len(req.Streams)
 	req.Streams = slices.DeleteFunc(req.Streams, func(id causal.Origin) bool { return id == wire.TakesMarkers })
+	s.takesMarkers, s.takesSavedAt, s.regained = listed > len(req.Streams), listed > len(req.Streams)+1, p.regained()
 	if req.Vouchers {
 		s.frames.VouchWith(p.vouch)
 	}
@@ -255,9 +259,10 @@ func (s *pull) addReceipt(r receipt) {
 
 // greet writes a hello, unless the last one stands.
 func (s *pull) greet(ctx context.Context) {
-	heard, stalled := s.p.host.HeardRevoked(), s.p.stalled()
+	heard, stalled, savedAt := s.p.host.HeardRevoked(), s.p.stalled(), s.p.r.Format().Level() == format.Current
 	members, disk, declarations := s.p.r.Roster(), s.p.disk(), s.p.newDeclarations(ctx, s.declared)
-	if members == s.members && disk == s.disk && declarations == nil && len(heard) == s.heard && stalled == s.stalled {
+	if members == s.members && disk == s.disk && declarations == nil && len(heard) == s.heard && stalled == s.stalled &&
+		savedAt == s.savedAt {
 		return
 	}
 	hello := wire.Hello{Parent: s.p.self, Edge: s.edge, StreamTag: wire.StreamTag(s.edge), Members: map[causal.MemberID]string{}, Revoked: revocations(heard, members)}
@@ -271,6 +276,7 @@ func (s *pull) greet(ctx context.Context) {
 	hello.Declared, hello.Stalled, s.stalled, s.heard = declarations, stalled, stalled, len(heard)
 	hello.Receipts, s.receipts = s.receipts, nil
 	hello.GivenUp, hello.CutNoticeMS = s.givenUp, s.p.host.CutNotice().Milliseconds()
+	hello.SavedAt, s.savedAt, s.frames.SavedAt = savedAt, savedAt, savedAt && s.takesSavedAt
 	s.frames.Hello(hello)
 }
 

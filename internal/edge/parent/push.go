@@ -298,7 +298,9 @@ func (p *Parent) making(edge string, push wire.Push, i int, last receipt, past p
 		return nil, next, err
 	}
 	by := causal.Byline{Name: op.Author, Edge: edge, Label: label, Remade: next.Remade}
-	by.ByLabel = p.r.Format().Level() == format.Current
+	if p.r.Format().Level() == format.Current {
+		by.ByLabel, by.SavedAt = true, push.SavedAt(i)
+	}
 	batch, err := p.draft(op, by, past.ended, lost)
 	if err != nil {
 		return nil, next, err

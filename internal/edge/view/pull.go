@@ -116,7 +116,7 @@ func (p *pull) request(request wire.Pull) error {
 		request.Prefixes, request.Clock = p.grant.Prefixes, p.Store.Clock()
 		request.Declared = p.Link.NamedDeclarations()
 		p.declared = request.Declared.Digest
-		request.Streams = append(p.Store.State().Outbox.Unsettled().IDs(), wire.TakesMarkers)
+		request.Streams = append(p.Store.State().Outbox.Unsettled().IDs(), wire.TakesMarkers, wire.TakesSavedAt)
 		return nil
 	})
 	if err != nil {
@@ -193,9 +193,15 @@ func (p *pull) greet(hello wire.Hello) error {
 	} else if err := p.SavePolicy(p.ctx); err != nil {
 		return err
 	}
+	if hello.SavedAt { // release 3.0 would misread the bylines that follow
+		if err := p.Store.Update(p.ctx, func() error { return p.Store.DB.RaiseFormat(p.ctx) }); err != nil {
+			return err
+		}
+	}
 	members := maps.Collect(maps.All(st.Members))
-	if maps.Copy(members, hello.Members); !maps.Equal(members, st.Members) {
-		if err := p.Store.ChangeMeta(p.ctx, func(m *local.Meta) { m.Members = members }); err != nil {
+	if maps.Copy(members, hello.Members); !maps.Equal(members, st.Members) || hello.SavedAt != st.SavedAt {
+		err := p.Store.ChangeMeta(p.ctx, func(m *local.Meta) { m.Members, m.SavedAt = members, hello.SavedAt })
+		if err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,10 @@ const PrefixesMax = 1024
 // HashesMax is as many as a request has room for. Any further records are fetched again.
 const HashesMax = 4_000_000
 
+// TakesSavedAt, listed among a pull's streams beside TakesMarkers, says that its answer may have each write's
+// [causal.Byline.SavedAt]. It is the same non-stream again, since that alone is ignored by a parent on release 3.0.
+const TakesSavedAt = TakesMarkers
+
 // A Pull asks for an edge's records, and then for their changes.
 type Pull struct {
 	Prefixes Prefixes
@@ -176,6 +180,7 @@ const (
 	changeCounts
 	changeBans
 	changeVouchers
+	changeSavedAt
 	changeFlagsEnd
 )
 
@@ -184,6 +189,7 @@ const (
 	versionCut
 	versionRemade
 	versionAncestors
+	versionSavedAt
 	versionFlagsEnd
 )
 

@@ -28,6 +28,8 @@ type Push struct {
 	Hashes []uint64
 	// Retries, if there are any, have each operation's digest, which is empty if it has no idempotency key. Only a tablet sends them.
 	Retries [][]byte
+	// Times, if there are any, say when each operation was saved, in Unix milliseconds by the edge's clock.
+	Times []int64
 	// Vouching says that the push answers a Pushed.Unshown, with such Vouchers as the edge has.
 	Vouching bool
 	Vouchers []Voucher
@@ -40,6 +42,7 @@ const (
 	pushRemake
 	pushRetries
 	pushVouching
+	pushTimes
 	pushFlagsEnd
 )
 
@@ -49,6 +52,14 @@ func (p Push) Hash(i int) uint64 {
 		return 0
 	}
 	return p.Hashes[i]
+}
+
+// SavedAt returns when the i-th operation was saved, or zero if the edge has not said.
+func (p Push) SavedAt(i int) int64 {
+	if len(p.Times) == 0 {
+		return 0
+	}
+	return p.Times[i]
 }
 
 // An Op is one acknowledged request of an edge's client: writes to distinct keys, which are made together.
@@ -127,7 +138,7 @@ func (p Push) Label(i int) causal.Dot {
 // Encode returns the request, which is still to be deflated.
 func (p Push) Encode() []byte {
 	flags := flag(p.Unblock, pushUnblock) | flag(p.Oldest, pushOldest) | flag(len(p.Hashes) > 0, pushHashes) | flag(p.Remake, pushRemake) |
-		flag(len(p.Retries) > 0, pushRetries) | flag(p.Vouching, pushVouching)
+		flag(len(p.Retries) > 0, pushRetries) | flag(p.Vouching, pushVouching) | flag(len(p.Times) > 0, pushTimes)
 	b := codec.AppendFixed(codec.AppendUint(codec.AppendUint(nil, version), flags), uint64(p.Stream))
 	b = codec.AppendList(codec.AppendUint(p.Clock.Append(codec.AppendUint(codec.AppendUint(b, p.Home), p.Disk)), p.First), p.Ops, Op.Append)
 	for _, hash := range p.Hashes {
@@ -135,6 +146,10 @@ func (p Push) Encode() []byte {
 	}
 	for _, digest := range p.Retries {
 		b = codec.AppendBytes(b, digest)
+	}
+	var before int64
+	for _, time := range p.Times {
+		b, before = codec.AppendInt(b, time-before), time
 	}
 	if p.Vouching {
 		b = codec.AppendList(b, p.Vouchers, Voucher.Append)
@@ -170,6 +185,10 @@ func ParsePush(data []byte) (Push, error) {
 		if p.Retries = append(p.Retries, digest); len(digest) != 0 && len(digest) != RetryDigestBytes {
 			r.Fail()
 		}
+	}
+	for time := int64(0); flags&pushTimes != 0 && len(p.Times) < ops; {
+		time += r.Int()
+		p.Times = append(p.Times, time)
 	}
 	if p.Vouching = flags&pushVouching != 0; p.Vouching {
 		p.Vouchers = codec.ReadList(r.list(1), dotBytes+8, ReadVoucher)

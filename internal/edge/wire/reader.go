@@ -127,6 +127,11 @@ func (d *Reader) change(r *codec.Reader) (c Change) {
 	if flags&changeVouchers != 0 {
 		c.Vouchers = codec.ReadList(r, 10, func(r *codec.Reader) Voucher { return Voucher{d.dot(r), r.Fixed()} })
 	}
+	for i := 0; flags&changeSavedAt != 0 && i < len(c.Sums); i++ {
+		by := causal.ParseByline(c.Sums[i].Author)
+		by.SavedAt = c.Sums[i].Time - r.Int()
+		c.Sums[i].Author = string(by.Encode())
+	}
 	return c
 }
 
@@ -177,6 +182,9 @@ func (d *Reader) version(r *codec.Reader) causal.Version {
 		if ancestry.Known = codec.ReadList(r, 3, d.span); len(ancestry.Known) > causal.AncestorsMax {
 			r.Fail()
 		}
+	}
+	if flags&versionSavedAt != 0 {
+		by.SavedAt = v.Time - r.Int()
 	}
 	v.Author, v.Value = by.EncodeWith(ancestry), r.Bytes()
 	return v

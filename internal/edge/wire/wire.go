@@ -72,6 +72,8 @@ type Hello struct {
 	Stalled bool `json:"stalled,omitempty"`
 	// CutNoticeMS is how long after a cut of its own the parent may still give commits no lag.
 	CutNoticeMS int64 `json:"cut_notice_ms,omitempty"`
+	// SavedAt says that the cluster keeps when each operation was saved. Only then may a push have Times.
+	SavedAt bool `json:"saved_at,omitempty"`
 	// FormerTags are the stream tags of the pull's good former tokens. It has those edges' receipts too.
 	FormerTags []uint32 `json:"former_tags,omitempty"`
 	// Receipts, in the first hello, has those that the pull's clock lacks, and those of the streams that it named. Nil says nothing.

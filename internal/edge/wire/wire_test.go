@@ -14,9 +14,9 @@ import (
 var (
 	york     = causal.NewOrigin(7, 0xabcdef0123)
 	stream   = wire.NewStream("quarry", 5)
-	remade   = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3), Remade: true}
+	remade   = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3), Remade: true, SavedAt: 650}
 	ancestry = causal.Ancestry{Known: causal.Ancestors{causal.UpTo(dot(stream, 2)), causal.Only(dot(york, 4))}}
-	patel    = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3)}
+	patel    = causal.Byline{Name: "j.patel", Edge: "quarry", Label: dot(stream, 3), SavedAt: 1_800_000_000_000}
 )
 
 func dot(o causal.Origin, n uint64) causal.Dot { return causal.Dot{Origin: o, Counter: n} }
@@ -53,6 +53,7 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 	commit.Hashes = map[causal.Origin]uint64{stream: 77}
 	var answer bytes.Buffer
 	w := wire.NewWriter(&answer)
+	w.SavedAt = true
 	w.Hello(hello)
 	w.Change(&changes[0])
 	w.Change(&changes[1])
@@ -74,7 +75,7 @@ func TestAnAnswerIsReadAsItWasWritten(t *testing.T) {
 
 var (
 	pull = wire.Pull{Prefixes: wire.Prefixes{"a", "b"}, Clock: causal.Clock{york: 4}, Streams: []causal.Origin{stream}, Hashes: []uint64{1, 1 << 63}}
-	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Oldest: true, Hashes: []uint64{5, 7}, Ops: []wire.Op{{
+	push = wire.Push{Stream: stream, Home: 7, Clock: causal.Clock{york: 4}, First: 3, Oldest: true, Hashes: []uint64{5, 7}, Times: []int64{-9}, Ops: []wire.Op{{
 		Author: "j.patel", After: []causal.Dot{dot(stream+1, 1)},
 		Writes: []wire.Write{{Key: "\x01a", Value: []byte(`{"n":1}`), Replaces: []causal.Dot{dot(york, 2)}, Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 3)}}}, {
 			Key: "b", Delete: true, Ancestry: causal.Ancestry{Known: ancestry.Known, Hearsay: ancestry.Known[:1]},

@@ -32,6 +32,9 @@ type Writer struct {
 
 	vouch   func(causal.Dot) (Voucher, bool) // nil if the edge takes no vouchers
 	vouched causal.Clock
+
+	// SavedAt has the later changes include each write's [causal.Byline.SavedAt].
+	SavedAt bool
 }
 
 // NewWriter begins an answer.
@@ -126,7 +129,8 @@ func (w *Writer) Change(c *Change) {
 	flags := flag(c.Whole, changeWhole) | flag(len(c.Adds) > 0, changeAdds) | flag(len(c.Removes) > 0, changeRemoves) |
 		flag(len(c.Cuts) > 0, changeCuts) | flag(len(c.Sums)+len(c.Offsets) > 0, changeCounts) | flag(len(c.Bans) > 0, changeBans)
 	vouchers := w.vouchersFor(c)
-	flags |= flag(len(vouchers) > 0, changeVouchers)
+	dated := w.SavedAt && slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return savedAt(sum) > 0 })
+	flags |= flag(len(vouchers) > 0, changeVouchers) | flag(dated, changeSavedAt)
 	shared := 0
 	for shared < min(len(w.key), len(c.Key)) && w.key[shared] == c.Key[shared] {
 		shared++
@@ -153,10 +157,15 @@ func (w *Writer) Change(c *Change) {
 	if flags&changeVouchers != 0 {
 		b = codec.AppendList(b, vouchers, func(v Voucher, b []byte) []byte { return codec.AppendFixed(w.dot(b, v.Label), v.MAC) })
 	}
+	for i := 0; dated && i < len(c.Sums); i++ {
+		b = codec.AppendInt(b, c.Sums[i].Time-savedAt(c.Sums[i]))
+	}
 	if w.changes = b; len(b) >= changesBytes {
 		w.endChanges()
 	}
 }
+
+func savedAt(sum causal.Count) int64 { return causal.ParseByline(sum.Author).SavedAt }
 
 func (w *Writer) origin(b []byte, o causal.Origin) []byte {
 	if k, known := w.origins[o]; known {
@@ -185,12 +194,15 @@ func (w *Writer) stamp(b []byte, time int64) []byte {
 }
 
 func (w *Writer) version(b []byte, v *causal.Version) []byte {
-	labelled := bytes.IndexByte(v.Author, 0) >= 0 && causal.ParseByline(v.Author).Edge != ""
+	var by causal.Byline // of an edge's write
+	if bytes.IndexByte(v.Author, 0) >= 0 {
+		by = causal.ParseByline(v.Author)
+	}
+	labelled, dated := by.Edge != "", w.SavedAt && by.SavedAt > 0
 	ancestors := v.Ancestry().Known
 	flags := flag(labelled, versionLabel) | flag(v.Cut != "", versionCut) | flag(labelled && v.Remade(), versionRemade) | flag(len(ancestors) > 0, versionAncestors)
-	b = w.stamp(w.dot(codec.AppendUint(b, flags), v.Dot), v.Time)
+	b = w.stamp(w.dot(codec.AppendUint(b, flags|flag(dated, versionSavedAt)), v.Dot), v.Time)
 	if labelled {
-		by := causal.ParseByline(v.Author)
 		b = codec.AppendBytes(w.dot(codec.AppendBytes(b, by.Name), by.Label), by.Edge)
 	} else {
 		name, _, _ := bytes.Cut(v.Author, []byte{0})
@@ -201,6 +213,9 @@ func (w *Writer) version(b []byte, v *causal.Version) []byte {
 	}
 	if len(ancestors) > 0 {
 		b = codec.AppendList(b, ancestors, w.span)
+	}
+	if dated {
+		b = codec.AppendInt(b, v.Time-by.SavedAt)
 	}
 	return codec.AppendBytes(b, v.Value)
 }

@@ -12,6 +12,8 @@ export interface Hello {
   members: Record<number, string>;
   /** The parent takes no edits, as when its disk is full. */
   stalled?: boolean;
+  /** The cluster keeps when each save was made, so a push may say. */
+  saved_at?: boolean;
   /** The ranges of keys that the cluster has given up since the pull's clock, in hexadecimal. */
   given_up?: [from: string, to: string][];
 }
@@ -44,8 +46,8 @@ const originsMax = 1 << 16;
 
 const kinds = { hello: 1, changes: 2, stale: 3, commit: 4, stable: 5, skipped: 6 };
 const commitFlags = { install: 1, lost: 2, givenUp: 8 };
-const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32, vouchers: 64 };
-const versionFlags = { label: 1, cut: 2, remade: 4, ancestors: 8 };
+const changeFlags = { whole: 1, adds: 2, removes: 4, cuts: 8, counts: 16, bans: 32, vouchers: 64, savedAt: 128 };
+const versionFlags = { label: 1, cut: 2, remade: 4, ancestors: 8, savedAt: 16 };
 
 /** Decodes one answer. Origins, keys and times refer to earlier ones in it. */
 export class FrameDecoder {
@@ -118,7 +120,7 @@ export class FrameDecoder {
     const listIf = <T>(flag: number, read: () => T) => (flags & flag ? r.list(read) : []);
     this.#key = new Writer().raw(this.#key.slice(0, r.uint())).raw(r.bytes()).written();
     const key = fromUtf8(this.#key);
-    return {
+    const change: Change = {
       key,
       whole: Boolean(flags & changeFlags.whole),
       versions: listIf(changeFlags.adds, () => this.#version(r, key)),
@@ -131,6 +133,8 @@ export class FrameDecoder {
       bans: listIf(changeFlags.bans, () => this.#ban(r)),
       vouchers: listIf(changeFlags.vouchers, () => ({ ...this.#dot(r), mac: r.u64() })),
     };
+    for (const sum of flags & changeFlags.savedAt ? change.sums : []) sum.savedAt = sum.time - Number(r.int());
+    return change;
   }
 
   #version(r: Reader, key: string): Version {
@@ -140,6 +144,7 @@ export class FrameDecoder {
     if (flags & versionFlags.remade) version.remade = true;
     if (flags & versionFlags.cut) version.stay = readCut(r);
     if (flags & versionFlags.ancestors) version.ancestry = { known: this.#ranges(r), hearsay: [] };
+    if (flags & versionFlags.savedAt) version.savedAt = version.time - Number(r.int());
     version.value = isDoc(key) ? r.text() : r.bytes().slice();
     return version;
   }

@@ -19,6 +19,9 @@ import { changeView, scanStaged, takeOverShed } from "./view.js";
 /** How many records background work takes in one transaction. A save may have to wait for one of those. */
 export const recordsAtOnce = 250;
 
+/** A pull that lists this a second time is told when edges saved their writes. */
+const takesSavedAt = takesMarkers;
+
 export class WrongGuess extends Error {}
 
 function deletion(key: string): Change {
@@ -74,7 +77,7 @@ export class Pull {
     const request = encodePull({
       prefixes: this.#prefixes,
       clock,
-      streams: [...head.streams.keys(), takesMarkers],
+      streams: [...head.streams.keys(), takesMarkers, takesSavedAt],
       formerTokens: formerTokens(head, this.#token),
       position: resumes ? position : none,
       hashes: hashes.subarray(0, 8 * this.#listed),

@@ -5,6 +5,7 @@ import { isAside, keepAside, streamsAside } from "./aside.js";
 import { readProgress } from "./commit.js";
 import type { Database, Head, Stream, Transaction } from "./database.js";
 import { Deliveries, type Order, pushBytesMin } from "./deliveries.js";
+import type { Hello } from "./frames.js";
 import { answerMs, asDepotError, type Link, moreTelling, type Pushed } from "./link.js";
 import { clockOf, nextOperations, type Queued } from "./outbox.js";
 import { type Dot, spell } from "./record.js";
@@ -70,7 +71,8 @@ export async function prepare(tx: Transaction, choice: Choice): Promise<Prepared
   const oldest = next[0].label.counter === dropped + 1 && !(await isSpare(tx, id, dropped));
   const clock = await clockOf(tx, next[0], progress.clock);
   const vouchers = await vouchersFor(tx, choice.unshown);
-  return { home, disk, operations, unblock, remake, oldest, clock, vouchers, token, parent: progress.url };
+  const dated = (await tx.get<Hello>("meta", "hello"))?.saved_at;
+  return { home, disk, operations, unblock, remake, oldest, dated, clock, vouchers, token, parent: progress.url };
 }
 
 /** Pushes with the present token, or if that is forbidden with the stream's own. */

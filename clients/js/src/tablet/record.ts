@@ -42,6 +42,8 @@ export interface Byline {
   author: string;
   /** The edge at which it was written, if any. */
   edge?: string;
+  /** When that edge saved it, once a member has made it and so given it another time. */
+  savedAt?: number;
 }
 
 export interface Version extends Byline {

@@ -32,6 +32,8 @@ export interface Push {
   remake?: boolean;
   /** No earlier operation of the stream is left in the outbox. */
   oldest?: boolean;
+  /** Has it say when each operation was saved. */
+  dated?: boolean;
   /** Only if the last answer asked for them. */
   vouchers?: Voucher[];
 }
@@ -90,14 +92,15 @@ export function encodePull({
 }
 
 export function encodePush(push: Push): Uint8Array<ArrayBuffer> {
-  const { home, disk, clock, operations, unblock, remake, oldest, vouchers } = push;
+  const { home, disk, clock, operations, unblock, remake, oldest, dated, vouchers } = push;
   const first = operations[0].label;
   const keyed = operations.some(({ retry }) => retry);
   const flags = (unblock ? 1 : 0) | (oldest ? 2 : 0) | (remake ? 8 : 0) | (keyed ? 16 : 0) | (vouchers ? 32 : 0);
-  const w = new RequestWriter().uint(protocolVersion).uint(flags);
+  const w = new RequestWriter().uint(protocolVersion).uint(flags | (dated ? 64 : 0));
   w.u64(first.origin).uint(home).uint(disk).clock(clock).uint(first.counter);
   w.list(operations, (operation) => w.operation(operation));
   if (keyed) for (const { retry = "" } of operations) w.bytes(fromHex(retry));
+  if (dated) for (const [i, { time }] of operations.entries()) w.int(BigInt(time - (operations[i - 1]?.time ?? 0)));
   if (vouchers) w.list(vouchers, (voucher) => w.dot(voucher).u64(voucher.mac));
   return w.written();
 }

@@ -64,8 +64,9 @@ export class Presenter {
     }
   }
 
-  #accepted({ dot, edge, author, time }: Source): Accepted {
+  #accepted({ dot, edge, author, time, savedAt }: Source): Accepted {
     const member = Number.parseInt(dot.origin.slice(0, 6), 16);
-    return { member: edge || (this.members[member] ?? ""), author, time: new Date(time).toISOString() };
+    const accepted = { member: edge || (this.members[member] ?? ""), author, time: new Date(time).toISOString() };
+    return savedAt ? { ...accepted, saved_at: new Date(savedAt).toISOString() } : accepted;
   }
 }

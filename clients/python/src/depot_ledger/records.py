@@ -21,6 +21,7 @@ class Sibling:
     member: str
     author: str
     time: datetime
+    saved_at: datetime | None = None  # at an edge, by its clock; time is then when a member entered it
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,7 @@ class FieldValue:
     member: str
     author: str
     time: datetime
+    saved_at: datetime | None = None  # at an edge, by its clock; time is then when a member entered it
 
 
 @dataclass(frozen=True)
@@ -110,6 +112,7 @@ class Change:
     # With include_docs, the edited document as it is now, with no context. It is None for a value's edit,
     # and for a document that did not fit in the page or cannot be decoded: read that by itself.
     document: Document | None = None
+    saved_at: datetime | None = None
 
 
 @dataclass(frozen=True)
@@ -177,14 +180,18 @@ def _accepted(data: Json) -> tuple[str, str, datetime]:
     return data["member"], data.get("author", ""), datetime.fromisoformat(data["time"].replace("Z", "+00:00"))
 
 
+def _saved_at(data: Json) -> datetime | None:
+    return datetime.fromisoformat(data["saved_at"].replace("Z", "+00:00")) if "saved_at" in data else None
+
+
 def parse_item(data: Json) -> Item:
-    siblings = [Sibling(s["dot"], _value(s), *_accepted(s)) for s in data["siblings"]]
+    siblings = [Sibling(s["dot"], _value(s), *_accepted(s), _saved_at(s)) for s in data["siblings"]]
     return Item(data["key"], data.get("context", ""), siblings, data.get("etag", ""), data.get("partial", False))
 
 
 def parse_document(data: Json) -> Document:
     conflicts = [
-        Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v)) for v in c["values"]])
+        Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v), _saved_at(v)) for v in c["values"]])
         for c in data.get("conflicts") or []
     ]
     etag, partial = data.get("etag", ""), data.get("partial", False)
@@ -198,4 +205,5 @@ def parse_written(data: Json, copies: int) -> Written:
 def parse_change(data: Json) -> Change:
     value = data.get("value") if data["op"] == "patch" or not {"value", "value_base64"} & data.keys() else _value(data)
     document = parse_document(data) if "doc" in data else None
-    return Change(data["key"], data["dot"], data["op"], value, *_accepted(data), data.get("batch", ""), document)
+    batch, saved_at = data.get("batch", ""), _saved_at(data)
+    return Change(data["key"], data["dot"], data["op"], value, *_accepted(data), batch, document, saved_at)

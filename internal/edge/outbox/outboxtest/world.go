@@ -17,8 +17,8 @@ import (
 	"depotledger.example/depot/internal/edge/wire"
 )
 
-// Edge is the name of the edge in every history.
-const Edge = "van"
+// Edge is the name of the edge in every history, and BeganMS the Unix time of its first step.
+const Edge, BeganMS = "van", 1_800_000_000_000
 
 const (
 	// stepMin is the least time between two steps. It outlasts the gap between two pushes of a stream.
@@ -124,7 +124,7 @@ func (w *world) randomStep() {
 	}
 }
 
-func (w *world) now() time.Time { return time.Unix(1_800_000_000, 0).Add(w.elapsed) }
+func (w *world) now() time.Time { return time.UnixMilli(BeganMS).Add(w.elapsed) }
 
 // record ends a step.
 func (w *world) record(s Step) {
@@ -248,6 +248,7 @@ func (w *world) assemble(order outbox.Order) wire.Push {
 		w.disk.KeepAside(label)
 		w.step(outbox.PutAside{Label: label})
 	}
+	order.Dated = true
 	push, _, err := w.box.Assemble(order, w.disk, w.clock.Clone(), math.MaxUint64)
 	if err != nil {
 		w.t.Fatal(err)
