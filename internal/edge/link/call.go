@@ -161,5 +161,8 @@ func (a *answer) why(err error) error {
 func (a *answer) Close() error {
 	defer a.cancel(nil)
 	a.timer.Stop()
+	if idle, ok := a.caller.transport.(interface{ CloseIdleConnections() }); ok && context.Cause(a.ctx) == errSilent {
+		idle.CloseIdleConnections() // which have probably gone the same way
+	}
 	return a.body.Close()
 }

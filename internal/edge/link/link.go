@@ -160,9 +160,6 @@ func (l *Link) pullOnce(ctx context.Context, address string, pull Pull) (worked 
 		}
 		*s = State{Address: address, Failure: err.Error()}
 	})
-	if idle, ok := l.transport.(interface{ CloseIdleConnections() }); ok && errors.Is(err, errSilent) {
-		idle.CloseIdleConnections() // which have probably gone the same way
-	}
 	return worked, cmp.Or(context.Cause(ctx), err)
 }
 
