@@ -271,6 +271,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Decode values in runs, and spend the hub's linger between its slices](decode-in-runs.md) | 2027-01-08 | In force |
 | [Let the parent guess what a returning edge lacks](edge-returns.md) | 2027-01-08 | In force |
 | [Fold an edge's outbox into an overlay for each key](edge-process.md) | 2027-01-08 | In force |
+| [Make an edge's outbox a step function, and give the tablet its recorded steps](the-edge-in-parts.md) | 2027-01-10 | In force |
+| [Let an edge promise its next report, and keep the time at which it saved a write](naming-a-cut-edge.md) | 2027-01-10 | In force |
 | [Let the first making of an edge's write win](first-making-wins.md) | 2027-01-08 | In force |
 | [Have an edge's version list its ancestors](ancestors.md) | 2027-01-09 | In force |
 | [Validate a client's patch where it is taken, and price the work first](schemas.md) | 2027-01-08 | In force |
