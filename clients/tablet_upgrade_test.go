@@ -96,13 +96,9 @@ func TestALabelThatRelease20TookPast53BitsBlocksNoTablet(t *testing.T) {
 	const release20 = "55192c84"
 	need(t, "the repository's history", "git", "cat-file", "-e", release20)
 	t.Parallel()
-	y := newYard(t, newTabletStage(t), "van")
-	install := func(program string, err error) {
-		must(t, err)
-		must(t, y.york.Stop())
-		y.york.Install(program)
-		must(t, y.Start(t.Context()))
-	}
+	old, err := cluster.BuildRelease(t.Context(), t.TempDir(), release20)
+	must(t, err)
+	y := newYard(t, serveTablet(t, newStageOf(t, old)), "van")
 	faulty := *y
 	faulty.name = "faulty"
 	push := wire.Push{Stream: wire.NewStream(faulty.name, 1), Home: 1, First: 1 << 53, Unblock: true, Oldest: true}
@@ -112,11 +108,16 @@ func TestALabelThatRelease20TookPast53BitsBlocksNoTablet(t *testing.T) {
 	request, err := http.NewRequestWithContext(t.Context(), "POST", y.york.URL+wire.PushPath, bytes.NewReader(wire.Deflate(push.Encode())))
 	must(t, err)
 	request.Header.Set("Authorization", "Bearer "+faulty.addEdge("van/").Token)
-	install(cluster.BuildRelease(t.Context(), t.TempDir(), release20))
 	answer, err := http.DefaultClient.Do(request)
 	must(t, err)
 	answer.Body.Close()
-	install(cluster.Build(t.Context(), t.TempDir()))
+	program, err := cluster.Build(t.Context(), t.TempDir())
+	must(t, err)
+	for _, m := range y.Members() {
+		must(t, m.Stop())
+		m.Install(program)
+	}
+	must(t, y.Start(t.Context()))
 	y.converge()
 
 	tab := y.openTab()
