@@ -8,6 +8,4 @@
 
 **Fix.** A parent that answers 404 is not ruled out, by an edge or by a tablet. One that fails its probe or the call in another way still counts as out of reach.
 
-**Test.** `TestARefilledEdgeKeepsAParentThatHasNoPolicy`, and `mute` in `TestATabletKeepsSyncing`.
-
-**Cost.** If the parent of 2.0 is the one that is cut off, the edge may fill from it, as in 2.0.
+**Test.** Since 4.0 no parent is on 2.0, and a 404 counts as silence, so the edge waits: `TestAnEmptyEdgeWaitsForALastParentWhoseProxyAnswersForIt`.

@@ -8,6 +8,4 @@
 
 **Fix.** The error is `syncing`, and says to upgrade the parent. The changelog has the order of upgrade.
 
-**Test.** `TestANewTabletSaysThatItsParentMustBeUpgraded`.
-
-**Cost.** None. A new store still needs one upgraded parent, since it could otherwise repeat a save.
+**Test.** None since 4.0, which runs beside no parent on 2.0.
