@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/document"
 )
 
 // tuning says how references are announced and kept. No answer depends on it, and only tests use another than usualTuning.
@@ -95,82 +93,6 @@ func (a *Annotator) Note(b *causal.Batch) {
 
 // forget comes before records change without edits.
 func (a *Annotator) forget() { a.window.reset(a.window.catalog) }
-
-// catalogOf returns the catalog, or nil if a key's edits get no terms. It is safe for concurrent use.
-func (a *Annotator) catalogOf(key string) *catalog {
-	if c := a.catalog.Load(); c != nil && c.holds(key) && a.enabled() {
-		return c
-	}
-	return nil
-}
-
-// Wants reports whether a key's edits get terms.
-func (a *Annotator) Wants(key string) bool { return a.catalogOf(key) != nil }
-
-// Describe returns the terms that Draft would have given an edit, such as an edge's write.
-func (a *Annotator) Describe(made *causal.Edit, patch []byte, documents func() (_, _ *document.Document, ok bool)) []byte {
-	c, e := a.catalogOf(made.Key), edit{Edit: made}
-	if c == nil {
-		return nil
-	} else if e.parse(patch, false, c.names); e.opaque {
-		return nil
-	}
-	indexes := c.touched(made.Key, &e)
-	if indexes == 0 {
-		return c.id[:]
-	}
-	before, after, ok := documents()
-	if !ok || !before.Ordinary() || !after.Ordinary() {
-		return nil
-	}
-	return c.termsOf(indexes, c.rowsOf(before, indexes), c.rowsOf(after, indexes))
-}
-
-// Draft is doc.Prepare. Where the edit changes rows, its terms have the catalog's ID in place of a reference's.
-func (a *Annotator) Draft(key string, doc *document.Document, w document.Write) (document.Drafted, error) {
-	c := a.catalogOf(key)
-	if c == nil {
-		return doc.Prepare(w)
-	}
-	e := edit{Edit: new(causal.Edit)}
-	e.parse(w.Patch, false, c.names)
-	indexes := c.touched(key, &e)
-	w.ShowResult = indexes != 0 && doc.Ordinary()
-	var old []row
-	if w.ShowResult {
-		old = c.rowsOf(doc, indexes)
-	}
-	drafted, err := doc.Prepare(w)
-	switch {
-	case err != nil || e.opaque || len(drafted.Edit.Bans) > 0:
-	case indexes == 0:
-		drafted.Edit.Terms = c.id[:]
-	case w.ShowResult:
-		drafted.Edit.Terms = c.termsOf(indexes, old, c.rowsOf(doc, indexes))
-	}
-	return drafted, err
-}
-
-// rowsOf returns a document's rows in the indexes whose bits are set.
-func (c *catalog) rowsOf(doc *document.Document, indexes uint64) (rows []row) {
-	for i := range eachBit(indexes) {
-		rows = append(rows, rowOf(doc, c.shapes[i].Fields))
-	}
-	return rows
-}
-
-// termsOf returns those of an edit that changes some rows, or nil if they are too large.
-func (c *catalog) termsOf(indexes uint64, old, next []row) []byte {
-	const usualBytes = 48
-	terms := codec.AppendUint(append(make([]byte, 0, usualBytes), c.id[:]...), indexes)
-	for i := range eachBit(indexes) {
-		terms, old, next = appendChange(terms, &old[0], &next[0], len(c.shapes[i].Fields)), old[1:], next[1:]
-	}
-	if len(terms) > changesBytesMax {
-		return nil
-	}
-	return terms
-}
 
 // Seal has an edit's rows name a reference under which they hold, or else drops them. Now and then it announces one.
 func (a *Annotator) Seal(e *causal.Edit, f *causal.Frontier) {

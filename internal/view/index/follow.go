@@ -206,15 +206,15 @@ func (ix *index) applyEdit(e *edit, old *row) bool {
 }
 
 // follow changes a row as an edit does. If that takes a read of the document it returns false, and the row is of no use.
-func (ix *index) follow(e *edit, r *row) (known bool) {
-	for i, path := range ix.Fields {
-		if !e.touches(ix.anchors[i]) {
+func (s *shape) follow(e *edit, r *row) (known bool) {
+	for i, path := range s.Fields {
+		if !e.touches(s.anchors[i]) {
 			continue
-		} else if r.cells[i], known = e.follow(r.cells[i], path); !known || path != ix.anchors[i] {
+		} else if r.cells[i], known = e.follow(r.cells[i], path); !known || path != s.anchors[i] {
 			return false
 		}
 	}
-	r.bound(len(ix.Fields))
+	r.bound(len(s.Fields))
 	return true
 }
 
