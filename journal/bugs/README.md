@@ -747,7 +747,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Signal12: A tablet emptied a batch, and sent again the put that it had deleted](bug-signal12-a-tablets-spares-out-of-order.md) | 2027-01-09 | Fixed |
 | [Signal13: A batch that was not sent again still had its increment counted](bug-signal13-a-save-set-aside-still-counts.md) | 2027-01-09 | Fixed |
 | [Signal14: A store that a tab of release 2.0 filled again never learned its keys](bug-signal14-a-store-that-2-0-filled-again.md) | 2027-01-09 | Fixed |
-| [Signal14b: A store that release 2.0 filled again repeats a save before its first link](bug-signal14b-a-repeat-before-the-first-link.md) | 2027-01-10 | Fixed |
+| [Signal14b: A store that release 2.0 filled again repeats a save before its first link](bug-signal14b-a-repeat-before-the-first-link.md) | 2027-01-10 | Withdrawn |
 | [Signal15: An edge could not read that root had accepted its loss](bug-signal15-set-aside-under-a-strict-umask.md) | 2027-01-09 | Fixed |
 | [Signal16: Go's UpdateDoc wrote beside a conflict whose name its type respells](bug-signal16-a-respelled-name-in-conflict.md) | 2027-01-09 | Fixed |
 | [Signal17: A disk that is restored under an override ends in doubt](bug-signal17-restore-under-an-override-ends-in-doubt.md) | 2027-01-09 | Fixed |

@@ -1,6 +1,6 @@
 # Signal14b: A store that release 2.0 filled again repeats a save before its first link
 
-2027-01-10. Fixed. That is only because release 4.0 runs beside no page of 2.0. It is what the fix of [Signal14](bug-signal14-a-store-that-2-0-filled-again.md) leaves. A model showed it in a real browser, by playing that tester's steps with the line cut.
+2027-01-10. Withdrawn: release 4.0 runs beside no page of 2.0. It is what the fix of [Signal14](bug-signal14-a-store-that-2-0-filled-again.md) leaves. A model showed it in a real browser, by playing that tester's steps with the line cut.
 
 **How it shows.** A tab of this version makes a keyed save, and is closed. The store is evicted, and a page that still runs 2.0 fills another. This version opens that, and repeats the save before its first pull. It counts twice (G29).
 
