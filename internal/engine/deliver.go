@@ -66,7 +66,7 @@ func (f *parsedFrame) recycle() {
 type Tally struct {
 	Delivered  int // including those parked earlier
 	Duplicates int
-	// Dropped were neither delivered nor parked: they followed a gap, or there was no room.
+	// Dropped were neither delivered nor parked: they followed a gap, were not admitted, or had no room.
 	Dropped int
 	// Oldest is the earliest of their origins' times among those delivered.
 	Oldest int64
@@ -200,6 +200,7 @@ func (d *delivery) deliver(a *arrival) bool {
 		d.refused = err
 		return true // so that it leaves the parking
 	} else if d.eng.admit(&a.Batch) != nil {
+		d.Dropped += len(a.Edits)
 		return true
 	}
 	d.heedCitations(&a.Batch)

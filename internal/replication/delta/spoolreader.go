@@ -21,7 +21,7 @@ func newSpoolReader(s *spool, r *replica.Replica) *spoolReader {
 	reader := &spoolReader{
 		spool: s, replica: r, selection: s.log.Select(nil), wanted: map[causal.Origin]bool{}, held: map[causal.Origin]bool{},
 	}
-	reader.credit.Obey(protocol.Limits{Room: uint64(r.ParkingRoom())})
+	reader.credit.Obey(protocol.Limits{Room: uint64(r.ParkingRoom() / 4)})
 	reader.wantNew()
 	return reader
 }

@@ -20,6 +20,8 @@ type backlog struct {
 	rate, share float64
 	// yields says that others are writing. Otherwise it may come as fast as credit allows.
 	yields bool
+	// extended says that it has taken in what its members have made since, or that would come in one burst.
+	extended bool
 }
 
 // pace returns the edits a second at which b may come, or zero for any. b may be nil.
@@ -92,6 +94,9 @@ func (c *Core) reviewBacklog(l *link) {
 		for origin, counter := range clock {
 			member := origin.Member() // a heavy stream may be another backlog, and two must not pace each other
 			b.yields = b.yields || counter > c.round.before[origin] && b.sizes[member] == 0 && !c.heavy.has(member)
+		}
+		if !b.extended && clock.CoversAll(b.until) {
+			b.until, b.extended = l.ahead.Of(func(m causal.MemberID) bool { return b.sizes[m] > 0 }), true
 		}
 		if clock.CoversAll(b.until) || c.behind() {
 			l.backlog = nil

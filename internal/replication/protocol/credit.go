@@ -12,12 +12,14 @@ import (
 // delivered, so a sender's unacknowledged edits are those on their way and those that are parked (R3).
 //
 // The origins of a link share its room, and each stops at a multiple of what is still free. So one origin can use most
-// of it, and origins that are parked always leave some for the others. An origin with nothing unacknowledged may always
-// send one batch. Dependencies form no cycle, so credit cannot deadlock, as it could if whole links stopped.
+// of it, and origins that are parked always leave some for the others. Each may always have a small reserve, and one batch
+// at least, since it may be what all the rest wait for. Dependencies form no cycle, so credit cannot deadlock, as it could if whole links stopped.
 
 const (
 	// freeMultiple lets a lone origin use four fifths of the room.
 	freeMultiple = 4
+	// reserves is how many origins' reserves make a room, unless more than that have edits unacknowledged.
+	reserves = 16
 	// acksPerRoom is how often a subscriber acknowledges while a room's worth of edits comes.
 	acksPerRoom = 8
 	// BatchOverhead is what a parked batch takes beyond its bytes. Its cost in credit is both.
@@ -28,6 +30,9 @@ const (
 type Credit struct {
 	room, used int64
 	accounts   causal.Table[account]
+	open       int64 // the accounts that have a cost
+	// edits and costs are of all that has been sent.
+	edits, costs uint64
 
 	// A replay is held to pace edits a second, and has used that up until pacedUntil.
 	pace       uint64
@@ -48,11 +53,22 @@ func (c *Credit) Spend(first causal.Dot, last uint64, cost int) {
 	if c.room == 0 {
 		return
 	}
+	c.edits, c.costs = c.edits+last+1-first.Counter, c.costs+uint64(cost)
 	a := c.accounts.At(first.Origin)
 	if a.cost == 0 {
-		a.acked = first.Counter - 1
+		a.acked, c.open = first.Counter-1, c.open+1
 	}
 	a.sent, a.cost, c.used = last, a.cost+int64(cost), c.used+int64(cost)
+}
+
+// Inherit notes that the subscriber has parked the edits after a dot and up to a counter, which came by another link.
+// Otherwise each change of source would give an origin that waits a whole room more.
+func (c *Credit) Inherit(delivered causal.Dot, received uint64) {
+	if received > delivered.Counter && c.room > 0 {
+		each := max(2*BatchOverhead, c.costs/max(1, c.edits))
+		cost := int64(min(received-delivered.Counter, uint64(c.room)/each+1) * each)
+		*c.accounts.At(delivered.Origin), c.used, c.open = account{delivered.Counter, received, cost}, c.used+cost, c.open+1
+	}
 }
 
 // Acknowledge frees the room of an origin's edits up to a dot. It takes them to be of one size.
@@ -60,20 +76,24 @@ func (c *Credit) Acknowledge(d causal.Dot) {
 	if a := c.accounts.Get(d.Origin); a.cost > 0 && d.Counter > a.acked {
 		left := int64(float64(a.cost) * float64(a.sent-min(a.sent, d.Counter)) / float64(a.sent-a.acked))
 		*c.accounts.At(d.Origin), c.used = account{d.Counter, a.sent, left}, c.used-(a.cost-left)
+		if left == 0 {
+			c.open--
+		}
 	}
 }
 
 // Forget frees the room of the chosen members, whose subscriptions have ended or begun again.
 func (c *Credit) Forget(chosen func(causal.MemberID) bool) {
 	var kept causal.Table[account]
+	var open int64
 	for origin, a := range c.accounts.All {
 		if chosen(origin.Member()) {
 			c.used -= a.cost
 		} else if a.cost > 0 {
-			*kept.At(origin) = a
+			*kept.At(origin), open = a, open+1
 		}
 	}
-	c.accounts = kept
+	c.accounts, c.open = kept, open
 }
 
 // Allows reports whether there is room for an origin's next batch.
@@ -82,7 +102,7 @@ func (c *Credit) Allows(origin causal.Origin) bool {
 		return true
 	}
 	cost := c.accounts.Get(origin).cost
-	return cost == 0 || cost < freeMultiple*(c.room-c.used)
+	return cost <= max(c.room/max(reserves, c.open), freeMultiple*(c.room-c.used))
 }
 
 // Replayed notes that so many edits of a replay have been sent, and returns when the next may be.

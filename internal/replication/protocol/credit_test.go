@@ -28,7 +28,7 @@ func TestCreditBoundsWhatIsUnacknowledgedAndNeverStopsAnOriginThatHasNone(t *tes
 				sent[i], unacked[i] = sent[i]+1, append(unacked[i], cost)
 				credit.Spend(causal.Dot{Origin: origin, Counter: sent[i]}, sent[i], cost)
 			}
-			if all := len(slices.Concat(unacked[:]...)) * cost; all > room+2*origins*costMax {
+			if all := len(slices.Concat(unacked[:]...)) * cost; all > 2*room {
 				t.Fatalf("%d bytes are unacknowledged", all)
 			}
 			if i%2 == 0 {
@@ -36,7 +36,7 @@ func TestCreditBoundsWhatIsUnacknowledgedAndNeverStopsAnOriginThatHasNone(t *tes
 				credit.Acknowledge(causal.Dot{Origin: origin, Counter: sent[i] - uint64(len(unacked[i]))})
 			}
 		}
-		if credit.Forget(func(causal.MemberID) bool { return true }); credit.used != 0 {
+		if credit.Forget(func(causal.MemberID) bool { return true }); credit.used != 0 || credit.open != 0 {
 			t.Fatalf("%d bytes are never freed", credit.used)
 		}
 	})
@@ -49,5 +49,36 @@ func TestALinkThatWaitsForRoomIsToldOfEditsThatAnotherLinkHasFreed(t *testing.T)
 	r.clock[originsEdits], r.parked = 30, nil
 	if r.step(Applied{Peer: far, Edits: 31}); !slices.Equal(r.told[near].Delivered, r.clock.Dots()) {
 		t.Errorf("it has acknowledged %v", r.told[near].Delivered)
+	}
+}
+
+func TestAnOriginThatChangesItsSourceTakesItsParkedEditsAlong(t *testing.T) {
+	r := relayed(t)
+	r.clock[originsEdits], r.parked = 10, causal.Clock{originsEdits: 5000}
+	r.step(LinkDown{near})
+	var credit Credit
+	credit.Obey(Limits{Room: r.RoomMin})
+	told := r.told[far]
+	if credit.Inherit(told.Delivered[0], told.From[0].Counter); credit.Allows(originsEdits) {
+		t.Error("it has a whole room more")
+	}
+	if credit.Acknowledge(told.From[0]); !credit.Allows(originsEdits) || credit.used != 0 {
+		t.Errorf("once they are delivered, %d bytes are still taken", credit.used)
+	}
+}
+
+func TestTheOriginThatAllOthersWaitForStillHasItsReserve(t *testing.T) {
+	const room, cost = 1 << 20, 200
+	var credit Credit
+	credit.Obey(Limits{Room: room})
+	for member := range causal.MemberID(reserves) {
+		credit.Inherit(causal.Dot{Origin: causal.NewOrigin(10+member, 1), Counter: 1}, 1_000_000)
+	}
+	sent := uint64(0)
+	for ; credit.Allows(originsEdits); sent++ {
+		credit.Spend(causal.Dot{Origin: originsEdits, Counter: sent + 1}, sent+1, cost)
+	}
+	if sent < room/cost/(2*reserves) {
+		t.Errorf("it may send %d edits in a round trip", sent)
 	}
 }

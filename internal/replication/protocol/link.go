@@ -86,7 +86,10 @@ func (c *Core) Admits(began time.Time, peer causal.MemberID, dialed bool) bool {
 		return !crossed || old.quiet && began.After(old.opened) || began.Sub(old.opened) >= c.Timeout
 	}
 	// No limit may shut out a member that there is no other way to. The roster bounds those.
-	_, reachable := c.routes.To(peer)
+	route, reachable := c.routes.To(peer)
+	if via := c.link(route.Via); via != nil && len(via.short.OfMember(peer)) > 0 {
+		reachable = false // its edits, at least, are not
+	}
 	extra := len(c.links) - len(c.dialer.neighbours)
 	return !c.dialer.stranger(peer) || !reachable || extra < c.StrangersMax && (!dialed || extra < c.BridgesMax)
 }

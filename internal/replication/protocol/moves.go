@@ -83,19 +83,27 @@ func (m *moves) endRound() {
 	}
 	m.judgeProgress(has)
 	before, moved := m.waits, map[causal.MemberID]bool{}
+	parked := c.Replica.Parked()
+	carried := map[causal.MemberID]int{}
+	for _, mv := range m.active {
+		carried[mv.via]++
+	}
 	m.waits = make(map[causal.Origin]wait, len(owed))
 	for _, d := range owed.Dots() {
 		w, known := before[d.Origin]
 		paced := float64(has[d.Origin])-float64(w.has) >= c.BacklogRate*c.Round.Seconds()/2 // a backlog takes its time
-		if !known || w.has != has[d.Origin] {
+		// An origin that is parked waits for another. A new source would only give it more credit.
+		if !known || w.has != has[d.Origin] || parked[d.Origin] > 0 {
 			w.has, w.movedAt = has[d.Origin], c.now
 		}
-		if w.has >= w.wants || paced {
+		if w.has >= w.wants || paced || parked[d.Origin] > 0 {
 			w.wants, w.wantedAt = d.Counter, c.now
 		}
 		m.waits[d.Origin] = w
 		if member := d.Origin.Member(); !moved[member] && (m.isOverdue(d.Origin, w) || m.isCrowded(d.Origin, w)) {
 			moved[member] = m.move(d.Origin, w.has, w.wants)
+		} else {
+			m.stay(d.Origin, w, carried)
 		}
 	}
 	for _, l := range c.links {
@@ -196,11 +204,10 @@ func (m *moves) isOverdue(origin causal.Origin, w wait) bool {
 	source := c.link(c.source(origin.Member()))
 	if source == nil || source.short[origin] > w.has {
 		return true
-	} else if c.repair.long[origin] > w.has && c.delivers() || !source.subscribed[origin.Member()].edits {
-		return false // a state delta is to bring them, or the last source has yet to send its last
-	}
-	lasted := func(since time.Time, rounds int) bool {
-		return c.now.Sub(since) >= c.Round*time.Duration(rounds)-c.Round/4
+	} else if c.repair.long[origin] > w.has && c.delivers() {
+		return false // a state delta is to bring them
+	} else if _, moved := m.active[origin.Member()]; moved && !source.subscribed[origin.Member()].edits {
+		return false // the last source has yet to send its last
 	}
 	patient := c.load.patient() || source.status.Thin && source.flow.busy(c.now)
 	// A source may send all that it gets, and get it too slowly: after a split, a relay on this side lacks as much as
@@ -210,15 +217,15 @@ func (m *moves) isOverdue(origin causal.Origin, w wait) bool {
 	case c.crawling > 1 || c.crawling == 1 && patient:
 		return false // a large frame may well hold them, and one more copy would only slow it
 	case working && (!overtaken || source.status.Thin):
-		return lasted(w.movedAt, c.PatientRounds) // they are in its queue
+		return c.lasted(w.movedAt, c.PatientRounds) // they are in its queue
 	case c.crawling == 1 || source.status.Thin && patient:
-		return lasted(w.movedAt, c.LagRounds)
-	case overtaken && lasted(w.wantedAt, overtakenRounds):
+		return c.lasted(w.movedAt, c.LagRounds)
+	case overtaken && c.lasted(w.wantedAt, overtakenRounds):
 		return true
 	case patient:
-		return lasted(w.movedAt, c.LagRounds)
+		return c.lasted(w.movedAt, c.LagRounds)
 	default:
-		return !working && lasted(w.movedAt, 1)
+		return !working && c.lasted(w.movedAt, 1)
 	}
 }
 
@@ -328,29 +335,36 @@ func (m *moves) rank(l, current *link, wanted causal.Dot) []uint64 {
 	return append(rank, mix(uint64(member)<<32|uint64(l.peer), uint64(c.Self)<<32|c.round.count))
 }
 
-// stay keeps a member at a link that its route has left, if that is working through its old edits. Routes change all
-// the time while a fleet catches up, and a cursor that followed each change would send nothing. A link keeps little more
-// than its share, since the first to come back is the route for all.
-func (m *moves) stay(l *link, member causal.MemberID, carried int) bool {
-	c := m.c
+// stay holds an origin that is far behind at its source, whatever becomes of its route. Routes change all the time
+// while a fleet catches up, and a cursor that followed each change would be sent nothing. A link keeps little more than
+// its share, since the first to come back is the route for all.
+func (m *moves) stay(origin causal.Origin, w wait, carried map[causal.MemberID]int) {
+	c, member := m.c, origin.Member()
 	_, moved := m.active[member]
-	crowded := 2*carried*len(c.dialer.neighbours) > 3*c.members
-	if moved || crowded || !c.behind() || !c.takesEdits() || !l.owes || !c.serves(l) || c.outlet.avoids(l) || l.peer == c.repair.delta.sender {
-		return false
+	source := c.link(c.source(member))
+	if moved || source == nil || !c.lasted(w.wantedAt, overtakenRounds) || source.ahead[origin] < w.wants {
+		return
 	}
-	until := l.ahead.OfMember(member).Beyond(c.receivedOf(func(other causal.MemberID) bool { return other == member }))
-	if len(until) == 0 || len(l.short.OfMember(member)) > 0 || l.slow(c.now) && !c.load.patient() {
-		return false
+	crowded := 2*carried[source.peer]*len(c.dialer.neighbours) > 3*c.members
+	if !crowded && c.serves(source) && source.backlog == nil && source.short[origin] <= w.has && !c.outlet.thin() {
+		m.active[member] = move{via: source.peer, from: source.peer, until: source.ahead.OfMember(member)}
+		carried[source.peer]++
 	}
-	m.active[member] = move{via: l.peer, from: l.peer, until: until}
-	return true
+}
+
+// lasted reports whether so many rounds have passed, give or take the lateness of a round's end.
+func (c *Core) lasted(since time.Time, rounds int) bool {
+	return c.now.Sub(since) >= c.Round*time.Duration(rounds)-c.Round/4
 }
 
 // waitAgain gives the new sources of some members their time.
 func (m *moves) waitAgain(chosen func(causal.MemberID) bool) {
 	for origin, w := range m.waits {
 		if chosen(origin.Member()) {
-			w.movedAt, w.wantedAt = m.c.now, m.c.now
+			w.movedAt = m.c.now
+			if _, moved := m.active[origin.Member()]; moved {
+				w.wantedAt = m.c.now
+			}
 			m.waits[origin] = w
 		}
 	}

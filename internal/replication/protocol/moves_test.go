@@ -229,6 +229,30 @@ func TestASpoolIsFedByTheSameCursorsWhichMoveIfALogFallsShort(t *testing.T) {
 	}
 }
 
+func TestTheSpoolIsFedByAnotherPeerThanTheSender(t *testing.T) {
+	r := relayed(t)
+	r.step(DeltaBegan{})
+	if r.step(Spooling{Sender: near, Clock: r.clock.Clone}); r.sourceOf(origin) != far || r.told[far].Limits != (Limits{}) {
+		t.Errorf("it takes the edits from %d, within %+v", r.sourceOf(origin), r.told[far].Limits)
+	}
+}
+
+func TestAnOriginThatIsFarBehindStaysAtItsSourceWhenItsRouteChanges(t *testing.T) {
+	r := relayed(t)
+	r.ahead(near, 500)
+	for range 3 {
+		r.clock[originsEdits] += 10
+		r.pass(r.Round)
+	}
+	if r.hear(near, Message{Distances: []Distance{{origin, 5}}}); r.sourceOf(origin) != near {
+		t.Errorf("it has left for %d", r.sourceOf(origin))
+	}
+	r.clock[originsEdits] = 500
+	if r.pass(r.Round); r.sourceOf(origin) != far {
+		t.Errorf("once it has caught up, it takes the edits from %d", r.sourceOf(origin))
+	}
+}
+
 func TestABacklogIsNotTakenOverABridgeOnceThereIsAnotherWay(t *testing.T) {
 	const stranger = 20
 	r := newRig(t)

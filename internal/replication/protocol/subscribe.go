@@ -67,12 +67,6 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 	}
 	placed := map[causal.MemberID]bool{} // the members whose cursors are set
 	var ended []causal.MemberID
-	carried := 0
-	for _, s := range l.subscribed {
-		if s.edits {
-			carried++
-		}
-	}
 	for _, member := range slices.Sorted(maps.Keys(l.unsettled)) {
 		hops := c.routes.Offer(l.peer, member)
 		if told, ok := l.told[member]; ok && told != hops || !ok && hops != Unreachable {
@@ -82,11 +76,11 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 		was, wanted, revision := l.subscribed[member], c.wanted(l, member), l.unsettled[member]
 		if wanted.edits && !was.edits && c.hedges.active[member].via != l.peer && c.handingOver(member) {
 			wanted.edits = false
-		} else if was.edits && !wanted.edits && c.moves.stay(l, member, carried) {
-			wanted.edits = true
-		} else if was.edits && !wanted.edits {
-			l.leaving[member], carried = true, carried-1
+		} else if was.edits && !wanted.edits && len(l.short.OfMember(member)) == 0 { // or it has sent its last already
+			l.leaving[member] = true
 			ended = append(ended, member)
+		} else if next := c.link(c.source(member)); was.edits && !wanted.edits && next != nil {
+			next.reconsider(member, check)
 		}
 		if wanted == was && (revision == check || wanted == subscription{}) {
 			continue
@@ -107,7 +101,9 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 		c.release(l, ended)
 	}
 	if len(placed) > 0 {
-		l.placedAt = c.now
+		// The acknowledgements show how much of From is parked, and so has taken room already.
+		maps.DeleteFunc(l.acks.told, func(origin causal.Origin, _ uint64) bool { return placed[origin.Member()] })
+		l.placedAt, l.acks.due = c.now, true
 		c.moves.waitAgain(func(member causal.MemberID) bool { return placed[member] && c.source(member) == l.peer })
 		m.From = c.receivedOf(func(member causal.MemberID) bool { return placed[member] }).Dots()
 	}

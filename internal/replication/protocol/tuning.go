@@ -118,7 +118,7 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
 		HedgeShare: 0.02, HedgeBurst: 12_000,
 
-		Room: 32 << 20, RoomMin: 64 << 10,
+		Room: 32 << 20, RoomMin: 32 << 10,
 
 		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms, Stall: 3 * round,
 		Calm: 10 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
@@ -139,8 +139,8 @@ func (t *Tuning) FitLog(limit int64) {
 	t.ReplayEditsMax = uint64(limit / editBytes * fills)
 }
 
-// FitParking gives the links no more room than this member has for parked edits, in bytes.
-func (t *Tuning) FitParking(bytes int64) { t.Room = min(t.Room, uint64(bytes)) }
+// FitParking gives the links half of the bytes that this member has for parked edits. The origins' reserves may take the rest.
+func (t *Tuning) FitParking(bytes int64) { t.Room = min(t.Room, uint64(bytes/2)) }
 
 // FixLinger sets the linger whatever the load. A link sends nothing while it lingers, so the linger is held to a busy link's
 // heartbeat. A longer one would make a sound link seem quiet, and would add to the rounds of every hop.

@@ -33,7 +33,7 @@ type Options struct {
 	Replica *replica.Replica
 	Turn    *Turn
 	// Bandwidth is shared by replays, which also keep to the peer's pace. A cursor that begins among old edits is a
-	// replay until it has sent all that was there then.
+	// replay until it has sent all that was there then, and the peer asks for no pace.
 	Bandwidth *budget.Bandwidth
 	// Read counts the entries that are read from the log's files.
 	Read *atomic.Uint64
@@ -82,7 +82,12 @@ func (l *Lane) Obey(out *protocol.Outbound) {
 		l.place(out.Cursors)
 	}
 	for origin, counter := range out.Delivered {
-		l.credit.Acknowledge(causal.Dot{Origin: origin, Counter: counter})
+		delivered := causal.Dot{Origin: origin, Counter: counter}
+		if received, placed := out.Cursors[origin.Member()][origin]; !placed {
+			l.credit.Acknowledge(delivered)
+		} else if l.credit.Inherit(delivered, received); !l.credit.Allows(origin) {
+			l.hold(origin)
+		}
 		if l.members[origin.Member()] && counter > l.selection.Given(origin) { // they have come another way
 			l.selection.Want(origin, counter, wal.Endless)
 			if delete(l.held, origin); counter >= l.replay[origin] {
@@ -269,7 +274,7 @@ func (l *Lane) encode(frame []byte, p *Progress) []byte {
 			l.hold(origin)
 		}
 		if until := l.replay[origin]; until > 0 {
-			if replayed += e.Edits; last >= until {
+			if replayed += e.Edits; last >= until && l.orders.Limits.Pace == 0 {
 				delete(l.replay, origin)
 			}
 		}

@@ -93,7 +93,7 @@ type tally struct {
 
 // receive takes in a frame. What follows a gap is dropped, and so is what the parking has no room for.
 func (r *replica) receive(spans []span) (got tally) {
-	room := int(r.m.f.tuning.Room) / r.m.f.creditCost()
+	room := 2 * int(r.m.f.tuning.Room) / r.m.f.creditCost()
 	for _, s := range spans {
 		got.edits += int(s.until - s.from)
 		received := r.received[s.origin]

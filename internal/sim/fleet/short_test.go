@@ -12,6 +12,8 @@ func TestMain(m *testing.M) {
 		"TestAGroupsBacklogComesOnceAndHoldsUpNoLiveEdit",
 		"TestAHeavierLoadMakesFullerFramesAndNotMore",
 		"TestALostPacketHoldsUpItsLinkForOverARoundTrip",
+		"TestAnOverloadedFleetGoesOnTakingAllThatItCanAndIsThenLiveAgain",
+		"TestTheHalvesOfAFleetAreLiveAgainUnderLoadAfterASplitThatOutlastsTheLogs",
 		"TestASeedReplaysExactly",
 		"TestHedgesGoRoundPathsThatFallSilent",
 		"TestReturningMembersGetLevelAndNoFasterThanTheirLinks",

@@ -14,12 +14,13 @@ const frameBytes = 16 << 10
 
 // A lane is the sending half of a link.
 type lane struct {
-	owed                       bool // the core has something for it
-	paused, toldOwes, noReplay bool
-	heartbeat, linger          time.Duration
-	lingersUntil               time.Duration
-	frame                      []span
-	short                      []causal.Dot
+	owed              bool // the core has something for it
+	paused, toldOwes  bool
+	limits            protocol.Limits
+	heartbeat, linger time.Duration
+	lingersUntil      time.Duration
+	frame             []span
+	short             []causal.Dot
 
 	credit protocol.Credit
 	// behind are the cursors that could not be sent all that there was.
@@ -125,10 +126,14 @@ func (w *writer) send(e *end, out *protocol.Outbound) bool {
 func (w *writer) take(e *end) *protocol.Outbound {
 	out := w.m.core.Take(w.m.f.time(), idOf(e.far.m.index))
 	e.credit.Obey(out.Limits)
-	e.noReplay = out.Limits.NoReplay
+	e.limits = out.Limits
 	w.place(e, out.Cursors, out.Old)
 	for _, d := range out.Delivered.Dots() {
-		e.credit.Acknowledge(d)
+		if received, placed := out.Cursors[d.Origin.Member()][d.Origin]; placed {
+			e.credit.Inherit(d, received)
+		} else {
+			e.credit.Acknowledge(d)
+		}
 		for _, c := range w.cursors[indexOf(d.Origin.Member())] {
 			if c.link == e && int32(d.Counter) > c.sent {
 				c.sent, c.short = int32(d.Counter), false
@@ -195,7 +200,7 @@ func (w *writer) ready(c *cursor) bool {
 	if c.short = w.fallsShort(e, c.origin, c.sent); c.short {
 		return false
 	}
-	return c.sent >= c.replayUntil || !e.noReplay && now >= max(e.replayAt, w.m.nic.repairFreeAt-w.m.core.Linger())
+	return c.sent >= c.replayUntil || !e.limits.NoReplay && now >= max(e.replayAt, w.m.nic.repairFreeAt-w.m.core.Linger())
 }
 
 // fallsShort reports whether the log lacks the edit that follows so many of an origin's, and tells the peer if so.
@@ -212,6 +217,9 @@ func (w *writer) advance(c *cursor, until int32) {
 	e, f, edits := c.link, w.m.f, until-c.sent
 	e.credit.Spend(causal.Dot{Origin: originOf(int(c.origin)), Counter: uint64(c.sent + 1)}, uint64(until), int(edits)*f.creditCost())
 	if c.sent < c.replayUntil {
+		if e.limits.Pace > 0 {
+			c.replayUntil = max(c.replayUntil, until+1)
+		}
 		e.replayAt = e.credit.Replayed(f.time(), int(edits)).Sub(epoch)
 		w.m.nic.spendOnRepair(f, int(edits)*f.EditBytes)
 	}
