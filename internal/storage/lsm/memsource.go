@@ -32,6 +32,15 @@ func (m *memtable) view(mu *sync.RWMutex) *memView {
 	return v
 }
 
+// gather adds a key's entries to s.
+func (v *memView) gather(id place, s *stack) {
+	if v.mu != nil {
+		v.mu.RLock()
+		defer v.mu.RUnlock()
+	}
+	v.memtable.gather(id, nowhere, v.upTo, s)
+}
+
 // A memSource reads a memtable. A flush rests often, and then finds a hundred sorted runs gone from the processor's
 // cache. So it puts many keys in order at once, and fetches their records a few at a time, just before they are used.
 type memSource struct {
@@ -107,11 +116,7 @@ func (s *memSource) next() []byte {
 }
 
 func (s *memSource) take(into *stack) ([]byte, error) {
-	if s.mu != nil {
-		s.mu.RLock()
-		defer s.mu.RUnlock()
-	}
-	s.memtable.gather(s.ready[s.at], nowhere, s.upTo, into)
+	s.gather(s.ready[s.at], into)
 	into.seqNum = math.MaxUint64
 	return s.next(), nil
 }
