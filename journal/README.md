@@ -211,6 +211,10 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Pack a batch against a codebook, and keep its hash on the plain bytes](packed-batches.md) | 2027-01-10 | In force |
 | [Read the log by origin with one scan, and not with an index](log-by-origin.md) | 2027-01-10 | In force |
 | [Fold changes from bytes to bytes, and leave the unusual to the parsed merge](splice-changes.md) | 2027-01-10 | In force |
+| [Code a memtable's values as they come, and do not make the log the memtable](coded-memtable.md) | 2027-01-10 | In force |
+| [Run late compactions together, a partition each](parallel-compactions.md) | 2027-01-10 | In force |
+| [Ask for a read's other blocks together, once one has been slow](overlap-cold-reads.md) | 2027-01-10 | In force |
+| [Put packed batches on the links next, and only then change the tables](next-steps-for-the-store.md) | 2027-01-10 | In force |
 | [Read on a beat from 5,000 edits a second, and send on it](a-beat-for-fewer-edits.md) | 2027-01-09 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |

@@ -10,6 +10,7 @@ A block was one run of coding, so no entry could be passed without decoding it. 
 - The scan jumps to the earliest cursor that has credit, so a late origin costs only its own part of the log.
 - It skips a segment whose spans have nothing wanted. A span is now a run of counters, so holes are exact, and `Log.Held` reports them.
 - A bookmark for each 128 KiB lets it resume in a file. Without those, each grant of credit would search the file from its start.
+- It keeps its last page, since a paced replay is stopped and let go many times within one.
 - Entries in memory have their origins in an array apart. On the disk they are [packed](packed-batches.md), and are passed by their lengths.
 
 ## What it costs

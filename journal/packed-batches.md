@@ -17,7 +17,7 @@ As a mere coding, it holds batches of level 3 too, anybody may pack a batch agai
 
 **Keys are patterns with places for hex digits,** tried for the whole key and then up to two of its slashes. The prototype knew only the lab's one shape.
 
-**Authors and extras are opaque.** Terms, a time of saving and a carried context were all added while this was written, and none changed the form.
+**Authors and extras are opaque.** Terms, a time of saving and a carried context were all added while this was written, and none changed the form. Terms did add a list to the codebook, since every edit that changes no index has the same nine bytes of extras.
 
 ## Sizes
 
@@ -32,7 +32,7 @@ As a mere coding, it holds batches of level 3 too, anybody may pack a batch agai
 | packed, with the hash that it follows | 92.5 | 94.3 |
 
 So links will carry 7 to 9 bytes an edit more, and the log has 3 to 7 fewer. A codebook of 600 origins takes 5 kB.
-On a crowded machine packing took 896 ns, unpacking 268 and reading an origin 9, where coding a frame took 766. Packing is the dearer, and every member does it until links carry this form.
+On a crowded machine packing took 896 ns, unpacking 268 and reading an origin 9, where coding a frame took 766. Reading each batch once, and fetching it ahead, then took a third off packing in a profile of `bench feed`. Every member packs until [links carry this form](next-steps-for-the-store.md).
 
 ## In the log
 
@@ -40,6 +40,8 @@ Each file has its own codebook, which the packer learns from the hits and misses
 
 Our first layout wrote two copies, 16 KiB apart. A test of flipped bits refused that: one bad bit in a small log took four entries, where it had taken one. So the first two blocks each have a copy, and a third guards against a bad page.
 A block whose codebook is lost still counts as synced, or damage to the first copies would pass for a torn write.
+
+A codebook takes disk that no entry has reserved, so it asks for that, and a full disk gets plain blocks. A batch that fills a block also stays plain: packing those made writing a bulk load's log dearer, and a reader passes them quickly as they are.
 
 The own stream stays plain, so that a member's own edits have one copy that needs no other block.
 We also dropped the mending of a codebook's flipped bit. A wrong guess there would give wrong batches in silence.

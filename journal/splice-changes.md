@@ -17,6 +17,7 @@ It is a second statement of the merge, which we accept since it must give the ve
 | 1,000 | 2,827 | 43,946 | 14,439 | 103 |
 
 Splicing allocates nothing. Reads and scans fold through it too.
+In a whole store it gains less, since a fold also waits for memory: in three rounds of `TestSteadyEdits` an edit went from 5.12 µs to 4.72, from 3.25 to 3.23, and from 3.59 to 3.28.
 
 ## What went wrong
 
