@@ -13,5 +13,17 @@ An import could refuse all numbers until it had heard from every member and edge
 
 **Test.** `TestAnOldExportOfACutOffDepotDoublesNoCounter` is expected to fail.
 
-**An idea that is left.** The doubling is silent only if the field had no value at the importing site. If it had one, the import already makes a conflict. So an origin that increments a field with no value could also write a base of 0. Equal bases do not conflict, and an imported 10 would: the field would show 10 and 20, for a person to settle.
-That needs the new level, and changes R22, since such an increment would make a version. It also turns every first `set` that races a first increment into a conflict. It has not been modelled.
+**An idea that cures a part.** The doubling is silent only if the field had no value at the importing site. If it had one, the import already makes a conflict. So an origin that increments a field with no value could also write a base of 0. Equal bases do not conflict, and an imported 10 would: the field would show 10 and 20, for a person to settle.
+That needs the new level, and changes R22, since such an increment would make a version. It also turns every first `set` that races a first increment into a conflict.
+
+[A model](../paths/base-of-zero.py) played all 6,760 histories of one field with up to two edits before the cut, three at the cut-off depot and two at the importing one. Each edit is an increment, a set or a delete. The counts are of histories, and say nothing of how often each occurs.
+
+| rule | doubled in silence | new conflicts with no import |
+| --- | --- | --- |
+| Today's | 476 | 0 |
+| A base of 0 | 96 | 814 |
+| A base of 0 that only an imported number meets | 96 | 0 |
+
+So the idea fails as it stood, since it breaks the rule that a set and a concurrent increment add up. The third rule mends that. In all 96 that are left, the importing site had deleted the field during the cut. The cut-off depot then adds to a value that it has, and writes no base.
+
+It was not built. It needs two new kinds of part, which members, edges and tablets must all merge alike, and edges of 3.0 would show other totals. Each first increment would also make a version, and so wait for others (R3). The bug would stay open for the 96.

@@ -21,6 +21,10 @@ Release 1.0 stored no hash, so both leave the same bytes on every disk. Only a l
 
 **Level 4 changes nothing.** Both arguments rest on what release 1.x did not write, in a folder that no later release has served. No format can add that afterwards. In each case the value is listed, so none is lost unless the list is ignored.
 
+**A second reading, 2027-01-10,** by a model that wrote none of this. It read the code, and built nothing. Both arguments hold. Stamps might tell the histories apart, but the cluster's went with the tombstones, and two lives with frozen clocks can share them.
+For the counter, a backup's sum of 7 over the cluster's 5 needs 2 in one history. In the other it needs 7 less what the lives had in common, which nothing records.
+The safe refusal is there already: such a value's line says `may_be_deleted`, and an import refuses it until a person has removed that field. So the cost is a false alarm and work by hand, and nothing is lost in silence.
+
 **To avoid it.** Let all edits leave before the upgrade, and check the list.
 
 **Test.** `TestASalvageOfFormat1ListsNoReplacedValue` is expected to fail.

@@ -21,4 +21,9 @@ Only a lasting trace of each delete in the range tells them apart, which is a to
 It would also serve only a folder that has every edit which may have changed the range, and only the keys that nobody has written since. At full load a document is patched about twice an hour. So nearly all would still be listed, and it was not built.
 One exact case needs no trace. An absent member holds the watermark back, so nothing since the give-up is trimmed until it refills. A salvage of its folder before that refill could enter every key whose record is empty.
 
+**A second reading, 2027-01-10,** by a model that wrote none of this. It read the code, and built nothing. The argument holds: for *n* keys, a salvage must tell 2ⁿ sets of later deletes apart, so no trace of bounded size will do.
+It needs less than it says. A folder that was away may also have missed a delete from before the give-up, whose only record was in the damaged block. No trace helps then, even if B15 is given up.
+One mark for the whole range, set by its first later delete, would be exact for a folder that had every earlier edit. But every delete would have to look for it, and an ordinary first delete ends its use.
+The loss is not silent, so there is no refusal to add. The give-up needs `--data-loss`, and the salvage counts the listed keys and prints the import that enters them.
+
 **Test.** `TestAFolderThatHasAGivenUpRangeWholeBringsItBack` is expected to fail.
