@@ -63,6 +63,26 @@ The schedules of reverts, with their excuses taken out, then lost a write in 3 o
 
 Of 500 more, one lost a write. A member that had already found the fork took a context whose head it had yet to reach, and its small log had dropped the write. Such a member now answers 428, and keeps an escrow before it applies a peer's write with that head.
 
+## Edges
+
+An edge names what it replaces by dot, and has no hashes ([Resumed2c](bugs/bug-resumed2c-edge-over-a-lost-life.md)). So at level 4 each commit's position ends with a signed citation of each of the parent's origins that has unstable edits. A write that names such an edit carries it.
+The home drops the citations that it can confirm, and puts the rest in the write's version. From there on nothing is new, but that the home heeds them too, since it is often their author.
+
+| choice | why |
+| --- | --- |
+| In the position | Edges and tablets already save that with each commit, and those of 3.0 take it for opaque. They would refuse a new frame |
+| In the write, and not the push | A push's clock is of the moment of writing, and a context may be older. A write is also stored, spared and sent again as it is |
+| The edge keeps the citations that installs have ended | A context says when it was given, so it needs no new field. To cite them for every context would raise an alarm at each sound write over the second life |
+| Signed | Otherwise any edge could have a member pin a checkpoint, and draw a new origin for each write |
+| A lone member cites all its edits | They are stable at once, and yet no other disk has them |
+| No tag of the version's stamp | It needs no operator. But an edge's second write of a key takes the first's ancestors by range, which no tag guards |
+
+A position with a head that the parent cannot confirm is no good to resume from. Its session's mark is taken before the sync, and may miss the last batch that the edge was shown.
+
+A commit grows by about 30 bytes while its parent has an unstable edit, and so does a write over one. Both figures are by arithmetic. No other write changes, and no member stores more unless the home cannot confirm the head.
+
+It leaves a context that is older than the 16 citations which the edge keeps. It also leaves an old context that is sent with an increment after the install, if the answer's context is then used to replace a value, since that counts as new.
+
 ## Edits that cross
 
 An edit of a third origin can cross from one branch to the other, and remove the write that the other life made under the same dot ([Thaw1](bugs/bug-thaw1-removal-meets-the-other-life.md)).

@@ -79,6 +79,16 @@ func (c *Context) Citations(confirms func(Head) bool) (cited Citations) {
 	return cited
 }
 
+// Unstable returns a citation of each head that is not stable.
+func (f *Frontier) Unstable(heads []Head) (cited Citations) {
+	for _, head := range heads {
+		if common := f.stableUpTo(head.Origin); head.Digest != 0 && head.Counter > common {
+			cited = cited.With(Citations{{Head{head.Dot, Hash(head.Digest.Short())}, common}})
+		}
+	}
+	return cited
+}
+
 // CitationsIn returns those in an encoded Byline.
 func CitationsIn(author []byte) Citations { return ParseAncestry(ancestryIn(author)).Cited }
 

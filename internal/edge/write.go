@@ -195,7 +195,9 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 	w, shown, err := l.Resolve(w, seen, d.op.Byline(e.opts.Name), d.op.Time, d.streams)
 	if err != nil {
 		return kv.Result{}, err
-	} else if d.bytes += outbox.WriteBytes(w); d.bytes > operationBytesMax {
+	}
+	d.tx.State().Cite(&w, op.Context)
+	if d.bytes += outbox.WriteBytes(w); d.bytes > operationBytesMax {
 		return kv.Result{}, fmt.Errorf(
 			"%q: %w: with all that they replace, these writes are over %d bytes; send fewer at once",
 

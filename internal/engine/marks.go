@@ -21,6 +21,11 @@ type marks struct {
 	durable  causal.Head
 	unsynced []markAt         // in the order of the log
 	recent   [256]causal.Head // some of the latest, by their counters, which need no judging
+	// ended has the last marks of the origins before that of durable, the latest first.
+	ended []causal.Head
+	// inherited has the heads of the member's origins from before this start.
+	inherited     []causal.Head
+	findInherited sync.Once
 }
 
 type markAt struct {
@@ -42,9 +47,26 @@ func (m *marks) current() causal.Head {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for len(m.unsynced) > 0 && m.unsynced[0].position <= durable {
+		if m.durable.Counter > 0 && m.durable.Origin != m.unsynced[0].Origin {
+			m.ended = append([]causal.Head{m.durable}, m.ended[:min(len(m.ended), causal.CitationsMax)]...)
+		}
 		m.durable, m.unsynced = m.unsynced[0].Head, m.unsynced[1:]
 	}
 	return m.durable
+}
+
+// OwnHeads returns heads that cover what clients have durably written at this member, in its latest origins.
+func (eng *Engine) OwnHeads() []causal.Head {
+	m := &eng.marks
+	m.findInherited.Do(func() {
+		earlier := eng.Clock().OfMember(eng.opts.Member)
+		delete(earlier, eng.Origin())
+		m.inherited = eng.heads.Of(earlier)
+	})
+	m.current()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Concat([]causal.Head{m.durable}, m.ended, m.inherited)
 }
 
 // ofOtherLife reports whether a mark is an own one that the replica lacks, or one whose dot it knows by another hash.

@@ -683,7 +683,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Resumed1c: A state delta joined two branches while a keeper in reach went unasked](bug-resumed1c-keeper-in-reach-goes-unasked.md) | 2027-01-10 | Fixed |
 | [Resumed2: A peer's context of one life removed a write of the other](bug-resumed2-context-of-another-life.md) | 2027-01-09 | Fixed |
 | [Resumed2b: A context of another life removes a write at a member that cannot judge it](bug-resumed2b-context-that-nobody-can-judge.md) | 2027-01-09 | Fixed |
-| [Resumed2c: An edge's write over a lost life of its parent removes a write of the next](bug-resumed2c-edge-over-a-lost-life.md) | 2027-01-10 | Open |
+| [Resumed2c: An edge's write over a lost life of its parent removes a write of the next](bug-resumed2c-edge-over-a-lost-life.md) | 2027-01-10 | Fixed |
 | [Resumed3: A second peer's sign of a resume was ignored after a damaged log](bug-resumed3-second-sign-after-a-damaged-log.md) | 2027-01-09 | Fixed |
 | [Resumed4: The systemd unit hid the hypervisor's sign of a resume](bug-resumed4-unit-hides-the-vmclock.md) | 2027-01-09 | Fixed |
 | [Resumed5: A forked member was told to accept stale data, and a waiting log had no condition](bug-resumed5-advice-beside-a-fork.md) | 2027-01-09 | Fixed |

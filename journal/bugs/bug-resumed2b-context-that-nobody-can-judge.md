@@ -32,4 +32,4 @@ The last candidate was read against the code once more, and again not built. Yor
 
 **Tests.** `TestAContextOfALostLifeLosesNothingThatArrivesLater` and the rest of its file, and the fourth scene of `depot-lab resume`. The schedules no longer excuse this.
 
-**Still open.** [Resumed2c](bug-resumed2c-edge-over-a-lost-life.md).
+**Fixed later.** [Resumed2c](bug-resumed2c-edge-over-a-lost-life.md).

@@ -15,6 +15,9 @@ import (
 // TakeCommit adds a parent's commit to a transaction: its position and its receipts. sparedAt is the time that an
 // install gives to any spare without one.
 func (tx *Tx) TakeCommit(c wire.Commit, sparedAt time.Time) (err error) {
+	if c.Install {
+		tx.keepCitations()
+	}
 	tx.next.Cursor = Cursor{c.Position, time.Now().Add(-time.Duration(c.LagMS) * time.Millisecond)}
 	tx.Put(cursorKey, tx.next.Cursor.encode())
 	retired := outbox.Streams{}

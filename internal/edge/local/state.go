@@ -64,6 +64,8 @@ type Meta struct {
 	Purging bool `json:"purging"`
 	// NarrowedAt is the position at which they last were.
 	NarrowedAt uint64 `json:"narrowed_at,omitempty"`
+	// FormerCitations are the most recent first.
+	FormerCitations []FormerCitation `json:"former_citations,omitempty"`
 
 	// Era is that of new idempotency records. Until DoubtUntil begins, some that are owed may be missing.
 	Era        uint64 `json:"era"`
@@ -86,7 +88,7 @@ func (m *Meta) MemberName(id causal.MemberID) string {
 
 // A Cursor is how far the view has followed its parent.
 type Cursor struct {
-	Resume  []byte    // the position of the last commit, which only the parent can read
+	Resume  []byte    // the position of the last commit, with its citations
 	Current time.Time // when the parent had no more than the view has
 }
 

@@ -23,7 +23,7 @@ type Order struct {
 	// Unshown has the labels for whose vouchers the home has asked.
 	Unshown *causal.Clock
 
-	// The rest is for the caller to fill in. Dated says that the members take the operations' times.
+	// The rest is for the caller to fill in. Dated says that the members take the operations' times and citations.
 	Word  Word
 	Dated bool
 }
@@ -82,6 +82,10 @@ func (o Outbox) Assemble(
 		push.Ops, push.Hashes = append(push.Ops, o.outgoing(op, order.Word)), append(push.Hashes, op.Hash)
 		if order.Dated {
 			push.Times = append(push.Times, op.Time)
+		} else {
+			for i := range op.Writes {
+				op.Writes[i].Cited = nil
+			}
 		}
 		bytes, position = bytes+bytesOf(op.Op), op.Position
 	}

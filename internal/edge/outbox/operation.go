@@ -189,5 +189,8 @@ func WriteBytes(w wire.Write) int {
 	for _, thin := range w.Thins {
 		bytes += causal.AwaitedBytes + len(thin.Cut)
 	}
+	for _, c := range w.Cited {
+		bytes += causal.AwaitedBytes + len(c.Proof)
+	}
 	return bytes
 }

@@ -105,7 +105,7 @@ func (p *Parent) draftEdit(w wire.Write, by causal.Byline, record store.Record, 
 	if ancestors := at.listed(w.Lineage(live, !settled), live, !document.IsKey(w.Key)); len(ancestors) > 0 && !e.Tombstone {
 		e.Author = string(by.EncodeWith(causal.Ancestry{Known: ancestors}))
 	}
-	e.Cite(by, kernel.Inherited())
+	e.Cite(by, p.unconfirmed(w.Cited).With(kernel.Inherited()))
 	var fits bool
 	replaced := append(replacedLabels(remade, unseen), at.lacked(w.Ancestry.Known, ended)...)
 	if e.Bans, fits = bansOf(w, effect.Scopes, replaced, ended, lost, tableBytesMax-versions.Header.Bans.Size()); !fits {

@@ -153,9 +153,10 @@ func (s *pull) wants(key string) bool {
 
 // resume reads the first stretch after the edge's position, which shows whether the log goes on from there.
 func (s *pull) resume(ctx context.Context, req *wire.Pull, accepted func()) (*tail, error) {
-	text, samePrefixes := bytes.CutPrefix(req.Position, s.digest)
+	position, cited := wire.CutCitations(req.Position)
+	text, samePrefixes := bytes.CutPrefix(position, s.digest)
 	from, err := s.p.signer.OpenSession(string(text))
-	if err != nil || !samePrefixes || from.Origin.Member() != s.p.self {
+	if err != nil || !samePrefixes || from.Origin.Member() != s.p.self || len(s.p.unconfirmed(cited)) > 0 {
 		return nil, errCompare
 	}
 	t, err := s.p.tail(ctx, s.p.mark(engine.Position{Session: replica.Session(from)}))
@@ -295,12 +296,19 @@ func (s *pull) finish(ctx context.Context, at mark) error {
 	}
 	s.commit.Position, s.commit.LagMS = append(slices.Clip(s.digest), at.signed...), lag.Milliseconds()
 	if s.marked {
-		s.commit.Position = s.digest
+		s.commit.Position = slices.Clip(s.digest)
+	}
+	s.reveals = max(s.reveals, at.LogPosition())
+	if err := s.p.awaitDurable(ctx, s.reveals); err != nil { // so that the citations cover all that the edge is shown
+		return err
+	}
+	if s.savedAt { // the edge has been told of level 4, so it may store them
+		s.commit.Position = wire.WithCitations(s.commit.Position, s.p.issueCitations())
 	}
 	if s.frames.Commit(s.commit); len(stable) > 0 {
 		s.frames.Stable(stable)
 	}
-	s.commit, s.changed, s.reveals = emptyCommit(), false, max(s.reveals, at.LogPosition())
+	s.commit, s.changed = emptyCommit(), false
 	return s.flush(ctx)
 }
 

@@ -247,6 +247,8 @@ func (p *Parent) tryToMake(ctx context.Context, from sender, push wire.Push, i i
 	batch, next, err := p.making(from.edge, push, i, last, past)
 	if err != nil {
 		return nil, err
+	} else if err := p.heedCitations(ctx, op, batch.Edits); err != nil {
+		return nil, err
 	}
 	batch.Edits = append(batch.Edits, p.extendTrail(last, &next)...)
 	if len(record.Versions) > 1 {

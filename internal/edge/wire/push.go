@@ -81,11 +81,13 @@ type Write struct {
 	Thins []causal.VersionCut
 	// Ancestry is its context's.
 	Ancestry causal.Ancestry
+	Cited    []Citation
 }
 
 const (
 	writeDelete = 1 << iota
 	writeAncestry
+	writeCited
 	writeFlagsEnd
 )
 
@@ -217,7 +219,7 @@ func readOp(r *boundedReader) (Op, error) {
 }
 
 func (w Write) append(b []byte) []byte {
-	flags := flag(w.Delete, writeDelete) | flag(!w.Ancestry.Empty(), writeAncestry)
+	flags := flag(w.Delete, writeDelete) | flag(!w.Ancestry.Empty(), writeAncestry) | flag(len(w.Cited) > 0, writeCited)
 	b = codec.AppendBytes(codec.AppendUint(codec.AppendBytes(b, w.Key), flags), w.Value)
 	b = codec.AppendList(codec.AppendList(b, w.Replaces, causal.Dot.Append), w.Offsets, func(c causal.Count, b []byte) []byte {
 		return appendAmount(c.Dot.Append(codec.AppendBytes(b, c.Path)), c.Amount)
@@ -225,6 +227,9 @@ func (w Write) append(b []byte) []byte {
 	b = codec.AppendList(b, w.Thins, func(c causal.VersionCut, b []byte) []byte { return codec.AppendBytes(c.Dot.Append(b), c.Cut) })
 	if flags&writeAncestry != 0 {
 		b = w.Ancestry.Append(b)
+	}
+	if flags&writeCited != 0 {
+		b = codec.AppendList(b, w.Cited, Citation.append)
 	}
 	return b
 }
@@ -242,6 +247,9 @@ func readWrite(r *boundedReader) Write {
 		r.Fail()
 	} else if flags&writeAncestry != 0 {
 		w.Ancestry = causal.ReadAncestry(r.Reader)
+	}
+	if flags&writeCited != 0 {
+		w.Cited = readCitations(r.Reader)
 	}
 	return w
 }

@@ -79,6 +79,7 @@ var (
 		Author: "j.patel", After: []causal.Dot{dot(stream+1, 1)},
 		Writes: []wire.Write{{Key: "\x01a", Value: []byte(`{"n":1}`), Replaces: []causal.Dot{dot(york, 2)}, Offsets: causal.Counts{{Path: "/n", Dot: dot(york, 3)}}}, {
 			Key: "b", Delete: true, Ancestry: causal.Ancestry{Known: ancestry.Known, Hearsay: ancestry.Known[:1]},
+			Cited: []wire.Citation{{Origin: york, Common: 1, Proof: []byte{0, 2}}},
 		}},
 	}}}
 )
@@ -157,4 +158,19 @@ func TestARequestOfTooManyDotsIsRefusedUnread(t *testing.T) {
 	if _, err := wire.ParsePush(wire.Push{Home: 1, First: 1, Ops: []wire.Op{op, op}}.Encode()); !errors.Is(err, wire.ErrTooLarge) {
 		t.Errorf("a push: %v", err)
 	}
+}
+
+func FuzzAPositionKeepsItsCitations(f *testing.F) {
+	f.Add([]byte("\x00digest\x00text"), []byte{0, 2})
+	f.Fuzz(func(t *testing.T, position, proof []byte) {
+		bare, _ := wire.CutCitations(position)
+		if len(bare) < wire.PositionDigestBytes {
+			return
+		}
+		given := []wire.Citation{{Origin: york, Common: 1, Proof: proof}}
+		again, cited := wire.CutCitations(wire.WithCitations(bytes.Clone(bare), given))
+		if !bytes.Equal(again, bare) || len(cited) != 1 || !bytes.Equal(cited[0].Proof, proof) {
+			t.Errorf("%q came back as %q and %v", bare, again, cited)
+		}
+	})
 }

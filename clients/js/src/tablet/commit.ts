@@ -1,5 +1,6 @@
 // Makes what a pull has brought part of the view.
 import { keepOrphans } from "./aside.js";
+import { keepCitations, takeCitations } from "./citations.js";
 import { hex, utf8 } from "./codec.js";
 import { result, type Transaction } from "./database.js";
 import type { Commit, Hello } from "./frames.js";
@@ -87,6 +88,8 @@ export async function install(tx: Transaction, commit: Commit, url: string): Pro
   for (const stream of tx.head.streams.values()) stream.stable = stream.dropped;
   await dropStable(tx, new Map());
   noteChange(tx, "all");
+  keepCitations(tx.head);
+  takeCitations(tx.head, commit.position);
 }
 
 /** What has come since the last transaction, up to a commit. */
@@ -102,6 +105,7 @@ export async function advance(tx: Transaction, { changes, commits, stable }: Run
     const added = changes.flatMap(({ versions }) => versions.map(({ dot }) => dot));
     const clock = raised([...added, ...commits.flatMap((commit) => commit.clock)], (await readProgress(tx)).clock);
     writeProgress(tx, { clock, position: last.position, url });
+    takeCitations(tx.head, last.position);
     tx.head.currentAt = Date.now() - last.lagMs;
     const receipts = commits.flatMap((commit) => commit.receipts);
     await noteReceipts(tx, receipts);

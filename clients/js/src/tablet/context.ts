@@ -53,6 +53,11 @@ export function encodeContext(context: Context, key: string, at: Moment): string
   return encodeBase64(w.raw(checksum(at.store, key, w.written())).written());
 }
 
+/** Returns the sequence at which a context that has been checked was given. */
+export function issuedAt(text: string): number {
+  return new Reader(decodeBase64(text)).uint();
+}
+
 export function decodeContext(text: string, key: string, now: Moment): Context {
   const bad = () => refusal("bad_context", "the context is not one that this tablet gave for this key: read it again");
   if (!/^[A-Za-z0-9+/]+={0,2}$/.test(text) || text.length % 4 !== 0) throw bad();

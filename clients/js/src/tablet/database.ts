@@ -1,6 +1,7 @@
 // The tablet's IndexedDB database, which all its tabs share. Every call reads its state afresh, in one transaction.
 import { DepotError } from "../errors.js";
 import { sleep } from "../transport.js";
+import type { Citation } from "./citations.js";
 import { randomHex } from "./codec.js";
 import type { Moment } from "./context.js";
 import { refusal } from "./refusal.js";
@@ -38,6 +39,8 @@ export interface Head extends Moment {
   held: string[];
   /** Those that are open or have operations in the outbox, the oldest first. */
   streams: Map<string, Stream>;
+  /** Those of earlier views, the oldest first, and then the present view's. */
+  cited?: Citation[];
   /** The pull that began last. No other may change the view. */
   pull?: string;
   /** The token of the last pull that was answered, by the tag of each edge that has streams here or is the present one. */

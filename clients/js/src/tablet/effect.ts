@@ -1,5 +1,6 @@
 // What an operation does to a record: the same while it is pending here as when its home makes it.
 import { joined, noAncestry, only, through } from "./ancestry.js";
+import type { Citation } from "./citations.js";
 import { byteLength } from "./codec.js";
 import { type Field, isPart, type Part, parsePatch, partsOf, Scope } from "./fields.js";
 import {
@@ -33,6 +34,7 @@ export interface Write {
   thins: { dot: Dot; stay: bigint }[];
   /** Its context's. */
   ancestry?: Ancestry;
+  cited?: Citation[];
 }
 
 /** Who wrote an operation, and its name. */

@@ -1,6 +1,7 @@
 // The table "outbox" has each operation from when it is acknowledged until every member has it.
 import type { Written } from "../records.js";
-import { encodeContext } from "./context.js";
+import { cite } from "./citations.js";
+import { encodeContext, issuedAt } from "./context.js";
 import { result, type Stream, type Transaction } from "./database.js";
 import { countedBytes, layOver, type Operation, type Write } from "./effect.js";
 import type { Hello, Receipt } from "./frames.js";
@@ -46,7 +47,11 @@ export async function enqueue(tx: Transaction, intents: Intent[], author: string
   const signature = { label, author, edge: hello.edge, time: Date.now() };
   const pending = [...head.streams].map(([origin, s]) => ({ origin, after: madeThrough(s), through: s.last }));
   const verdicts = intents.map((intent, i) => judge(intent, records[i], signature, head, pending, views[i]));
-  for (const { write } of verdicts) checkNames(write);
+  for (const [i, { write }] of verdicts.entries()) {
+    const { context } = intents[i];
+    checkNames(write);
+    cite(write, head, context ? issuedAt(context) : head.sequence);
+  }
 
   const latest: Clock = new Map();
   for (const other of earlier) if (other.origin !== label.origin) raise(latest, other);

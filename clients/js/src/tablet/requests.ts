@@ -32,7 +32,7 @@ export interface Push {
   remake?: boolean;
   /** No earlier operation of the stream is left in the outbox. */
   oldest?: boolean;
-  /** Has it say when each operation was saved. */
+  /** Has it say when each operation was saved, and what its writes cite. */
   dated?: boolean;
   /** Only if the last answer asked for them. */
   vouchers?: Voucher[];
@@ -59,14 +59,16 @@ class RequestWriter extends Writer {
     return this.bytes(new Uint8Array(bytes));
   }
 
-  operation({ author, after, writes }: Operation): this {
+  operation({ author, after, writes }: Operation, citing: boolean): this {
     this.bytes(author).list(after, (label) => this.dot(label));
-    return this.list(writes, ({ key, value, replaces, offsets, thins, ancestry = noAncestry }) => {
-      this.bytes(key).uint((value === undefined ? 1 : 0) | (hasAncestors(ancestry) ? 2 : 0));
+    return this.list(writes, ({ key, value, replaces, offsets, thins, ancestry = noAncestry, cited: all }) => {
+      const cited = citing ? all : undefined;
+      this.bytes(key).uint((value === undefined ? 1 : 0) | (hasAncestors(ancestry) ? 2 : 0) | (cited ? 4 : 0));
       this.bytes(value ?? "");
       this.list(replaces, (name) => this.dot(name)).list(offsets, (offset) => this.count(offset));
       this.list(thins, ({ dot, stay }) => this.dot(dot).cut(stay));
       if (hasAncestors(ancestry)) writeAncestry(this, ancestry);
+      if (cited) this.list(cited, ({ origin, common, proof }) => this.u64(origin).uint(common).bytes(proof));
     });
   }
 }
@@ -98,7 +100,7 @@ export function encodePush(push: Push): Uint8Array<ArrayBuffer> {
   const flags = (unblock ? 1 : 0) | (oldest ? 2 : 0) | (remake ? 8 : 0) | (keyed ? 16 : 0) | (vouchers ? 32 : 0);
   const w = new RequestWriter().uint(protocolVersion).uint(flags | (dated ? 64 : 0));
   w.u64(first.origin).uint(home).uint(disk).clock(clock).uint(first.counter);
-  w.list(operations, (operation) => w.operation(operation));
+  w.list(operations, (operation) => w.operation(operation, dated ?? false));
   if (keyed) for (const { retry = "" } of operations) w.bytes(fromHex(retry));
   if (dated) for (const [i, { time }] of operations.entries()) w.int(BigInt(time - (operations[i - 1]?.time ?? 0)));
   if (vouchers) w.list(vouchers, (voucher) => w.dot(voucher).u64(voucher.mac));
@@ -110,7 +112,7 @@ export function encodeClock(clock: Clock): Uint8Array {
 }
 
 export function encodedBytes(operation: Operation): number {
-  return new RequestWriter().operation(operation).length;
+  return new RequestWriter().operation(operation, true).length;
 }
 
 /** Returns the eight bytes by which a comparison knows a record. */
