@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -244,6 +246,45 @@ func TestASelectionStopsAtDamageAndTheOtherOriginsGoOn(t *testing.T) {
 			t.Errorf("without edit %d it yields %d entries, and the gaps %v", lost, len(got), gaps)
 		}
 	}
+}
+
+// The log is small, so its files are sealed and dropped under the readers.
+func TestSelectionsMissNothingThatIsHeldWhileTheLogRolls(t *testing.T) {
+	const edits = 600
+	opts := options(disktest.New(), 128<<10)
+	opts.Memory = 8 << 10
+	l, origins := open(t, opts), modelOrigins[:2]
+	var readers sync.WaitGroup
+	for _, bytes := range []int{1, 1 << 20} {
+		s := l.Select(hadNothing)
+		for _, o := range origins {
+			s.Follow(o.Member(), Endless)
+		}
+		readers.Go(func() {
+			for had := (causal.Clock{}); had.Total() < edits*uint64(len(origins)) && !t.Failed(); runtime.Gosched() {
+				entries, _, err := s.Next(bytes)
+				for _, e := range entries {
+					next := entry(e.First.Origin, had[e.First.Origin]+1)
+					if had.Raise(e.Last()); !slices.Equal(e.Batch, next.Batch) {
+						t.Errorf("%s comes in the place of %s", e.First, next.First)
+					}
+				}
+				for _, gap := range s.Gaps() {
+					if err != nil || l.Holds(gap) {
+						t.Errorf("it has a gap at %s, which the log holds: %v", gap, err)
+					}
+					had.Raise(gap)
+					s.Want(gap.Origin, gap.Counter, Endless)
+				}
+			}
+		})
+	}
+	for counter := uint64(1); counter <= edits; counter++ {
+		for _, o := range origins {
+			add(t, l, o, counter, counter)
+		}
+	}
+	readers.Wait()
 }
 
 // countReads counts the reads of the window's files from now on.
