@@ -59,6 +59,7 @@ func (n *Node) open(acceptStale bool) error {
 		Replica: r, Endpoint: n.endpoint, NodeState: n.folder.State(), Counters: &n.counters, Logger: n.opts.Logger, Release: n.opts.Version,
 		Round: n.opts.GossipInterval, Retention: n.opts.Retention, Linger: n.opts.Linger, Neighbours: n.opts.Neighbours, AcceptStale: opened.AcceptStale, NotResumed: n.opts.NotResumed,
 		RepairRate: n.opts.RepairRate, Budget: &n.budget, Idle: n.opts.Idle, WallClock: n.opts.WallClock,
+		Time:            n.gaps,
 		NoGoodCopy:      current.upkeep.repairer.Stuck,
 		RecoveringEdits: opened.Recovery.Unfinished,
 		SetAside:        opened.Recovery.Undelivered,

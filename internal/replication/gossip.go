@@ -63,6 +63,8 @@ type Options struct {
 	NotResumed []causal.Dot
 	// WallClock may jump. It stamps reports, and never measures a wait.
 	WallClock func() time.Time
+	// Time measures spans that outlast a process.
+	Time *timegap.Watch
 }
 
 // Counters count what gossip has done. They only rise.
@@ -135,7 +137,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
 		dialer:  dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}, issued: map[causal.MemberID]bool{}},
 		hearsay: hearsay{forced: lately{}, tainted: lately{}},
-		ages:    removalAges{made: map[causal.MemberID]madeRemoval{}, clock: causal.Clock{}, gained: lately{}},
+		ages:    removalAges{made: recallForcings(opts), clock: causal.Clock{}, gained: lately{}},
 		trust:   trust{blank: len(opts.Replica.Clock()) == 0},
 		rounds:  lastRound{watermarkMoved: time.Now(), levelAt: lastLevel(opts), generation: opts.Replica.Roster().Epoch().Generation},
 	}

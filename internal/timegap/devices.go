@@ -14,6 +14,9 @@ const (
 	// vmClockPath is a page that the hypervisor writes. Its marker changes whenever the machine's clock is disrupted.
 	vmClockPath  = "/dev/vmclock0"
 	markerOffset = 16
+	bootPath     = "/proc/sys/kernel/random/boot_id"
+	// uptimePath begins with the seconds since the boot, with any time spent suspended.
+	uptimePath = "/proc/uptime"
 )
 
 // Devices are this machine's Hardware. It may have either, or neither.
@@ -43,4 +46,16 @@ func (d Devices) Read(last Reading) Reading {
 		last.Marker = binary.LittleEndian.Uint64(b[:])
 	}
 	return last
+}
+
+// Uptime implements Hardware.
+func (Devices) Uptime() (boot string, _ time.Duration) {
+	id, _ := os.ReadFile(bootPath) // which is empty after an error
+	text, _ := os.ReadFile(uptimePath)
+	seconds, _, _ := bytes.Cut(text, []byte(" "))
+	uptime, err := time.ParseDuration(string(seconds) + "s")
+	if err != nil {
+		return "", 0
+	}
+	return string(bytes.TrimSpace(id)), uptime
 }

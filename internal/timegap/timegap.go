@@ -30,10 +30,12 @@ type Gaps struct {
 	Hidden uint64
 }
 
-// Hardware is the clocks that a hypervisor keeps outside the snapshot.
+// Hardware is the clocks that a hypervisor keeps outside the snapshot, and the one that outlasts a process.
 type Hardware interface {
 	// Read returns last, with whatever can be read brought up to date.
 	Read(last Reading) Reading
+	// Uptime returns a name for this start of the kernel, and the time since it. The name is empty if either is unknown.
+	Uptime() (boot string, _ time.Duration)
 }
 
 // A Reading is the hardware at one moment. What the machine lacks stays at zero.

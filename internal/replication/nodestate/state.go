@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/timegap"
 )
 
 // FileName is the file's name in the data folder.
@@ -92,6 +93,8 @@ type State struct {
 	Debuts stability.Debuts `json:"debuts,omitempty"`
 	// Revoked lists, in order, the tokens that peers have said are revoked, until the records of that have come.
 	Revoked []string `json:"revoked,omitempty"`
+	// Forcings has when this member removed each of some others by force.
+	Forcings map[causal.MemberID]timegap.Moment `json:"forcings,omitempty"`
 	// FoundedAt is when a founder's folder was made, in Unix seconds.
 	FoundedAt int64 `json:"founded_at,omitempty"`
 	// Spread says that the other founders are on other machines, so a copy of this founder's folder may have been served on one too.

@@ -47,9 +47,32 @@ func TestADiskThatWasRefilledFromAMemberBeforeItsForcedRemovalConverges(t *testi
 
 func TestADiskThatWasRefilledBeforeAForcedRemovalConvergesThoughItsRemoverRestarts(t *testing.T) {
 	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b := refillAndRemove(c, func(a, _ *sim.Member) { restart(c, a) })
+		check(c, !has(b, "copied_removed_member"), "the refilled member stays apart")
+		c.Converge(a, b)
+		a.Want(wagon, "before the removal")
+	})
+}
+
+func TestARemoverWhoseTimeJumpedWhileItWasStoppedVouchesForNoAge(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		a, b := refillAndRemove(c, func(a, _ *sim.Member) {
+			c.Must(a.Stop())
+			a.SuspendUnseen(time.Hour)
+			a.Start()
+		})
+		check(c, has(b, "copied_removed_member"), "it has believed the remover")
+		a.Want(wagon)
+	})
+}
+
+func TestADiskThatWasRefilledBeforeAForcedRemovalConvergesThoughItsRemoverIsRebooted(t *testing.T) {
+	t.Parallel()
 	bugtest.ExpectFailure(t, "Seed2b", `the refilled member stays apart`, func(t *testing.T) {
 		sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
-			_, b := refillAndRemove(c, func(a, _ *sim.Member) { restart(c, a) })
+			_, b := refillAndRemove(c, func(a, _ *sim.Member) { c.Rounds(2); a.PowerCut(); a.Start() })
 			check(c, !has(b, "copied_removed_member"), "the refilled member stays apart")
 		})
 	})
@@ -67,6 +90,15 @@ func TestARemoverWhoseTimeHasJumpedVouchesForNoAge(t *testing.T) {
 
 func TestADiskThatIsRefilledAfterAForcedRemovalPassesOnNothingOfTheThief(t *testing.T) {
 	t.Parallel()
+	refillFromAThief(t, false)
+}
+
+func TestARemoverThatHasRestartedLetsInNothingOfTheThief(t *testing.T) {
+	t.Parallel()
+	refillFromAThief(t, true)
+}
+
+func refillFromAThief(t *testing.T, restarts bool) {
 	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
 		a, b, thief := abc(c)
 		thief.Put(wagon, "hot axle box", causal.Context{})
@@ -77,6 +109,9 @@ func TestADiskThatIsRefilledAfterAForcedRemovalPassesOnNothingOfTheThief(t *test
 		thief.Delete(wagon, thief.Get(wagon).Context)
 		b.Start()
 		c.Rounds(2 * sim.ConvergeRounds)
+		if restarts {
+			restart(c, a)
+		}
 		c.Heal()
 		c.Rounds(5 * sim.ConvergeRounds)
 		a.Want(wagon, "hot axle box")
