@@ -29,7 +29,7 @@ func TestATabletKeepsSyncing(t *testing.T) {
 	}{
 		{"pushes", shrinksItsPushes}, {"hashes", sendsFewerHashes}, {"turns", givesEachStreamATurn}, {"report", pullsAfterARefusedReport},
 		{"frozen", takesTheLeadFromASilentTab}, {"reserve", reopensOnAFullDevice}, {"stalled", leavesAStalledParent},
-		{"last", fillsFromItsLastParent}, {"dated", keepsTheTimeOfEachSave},
+		{"last", fillsFromItsLastParent}, {"dated", keepsTheTimeOfEachSave}, {"undated", pushesToAParentThatTakesNoTimes},
 		{"source", fillsFromAParentWithItsWrites}, {"thins", thinsNothingForSavesSetAside}, {"dead", storesNoDeadParts},
 		{"watches", sendsAmongWatches},
 	} {
@@ -243,6 +243,24 @@ func keepsTheTimeOfEachSave(y *yard) {
 		const { conflicts } = await tablet.getDoc(P + "stock");
 		return conflicts[0]?.values.filter(({ saved_at, time }) => saved_at <= time).map(({ value }) => value);
 	}, [4])`)
+}
+
+func pushesToAParentThatTakesNoTimes(y *yard) {
+	tab := y.offlineTab()
+	tab.run(`await tablet.put(P + "wagon", "stopped")`)
+	y.toYork.faults.Store(wire.PushPath, fault(func(member http.Handler, w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		request, _ := wire.Inflate(bytes.NewReader(body), func(int) error { return nil })
+		if push, _ := wire.ParsePush(request); len(push.Times) > 0 {
+			answerWith(http.StatusBadRequest, `{"code":"bad_request"}`)(member, w, r)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		member.ServeHTTP(w, r)
+	}))
+	y.toYork.setUp(true)
+	got := tab.run(`await tablet.flush(); return "saved_at" in (await tablet.get(P + "wagon")).siblings[0]`)
+	y.want("whether it has its time", got, raw(`false`))
 }
 
 func thinsNothingForSavesSetAside(y *yard) {

@@ -33,7 +33,7 @@ A member that cannot reach an edge's parent knows nothing of the edge. A parent 
 
 `time` cannot be the edge's: bans choose versions by their origin's stamps, and a comparison's hash includes it. So the byline has a second time, `saved_at`, which nothing reads but the API. It takes 6 bytes in each version and running sum of an edge's write, and one to four in a pull.
 
-- A home keeps it only at level 4, and a hello says so. The edge stores that, since its first push after a start can come before any hello.
+- A home keeps it only at level 4, and a hello says so. The edge stores that, since its first push after a start can come before any hello. But an edge that moved to a straggler on 3.0 then had every push refused, since a parent that is behind says no hello. So a refused push goes again without its times. Dating pushes only for the address that said hello would have lost them at every move.
 - A time that is no date is dropped, and never refused: a wrong clock must not block a stream.
 - An edge raises its folder's format before it stores one, since 3.0 would take such a byline for one with no label.
 

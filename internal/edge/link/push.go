@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"net/http"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/wire"
@@ -24,7 +25,11 @@ func (l *Link) AddressFor(ctx context.Context, home causal.MemberID, detour bool
 // Push hands some operations to a member.
 func (l *Link) Push(ctx context.Context, address, token string, push wire.Push) (pushed wire.Pushed, _ error) {
 	answer, err := l.Post(ctx, address, wire.PushPath, token, wire.ContentType, wire.Deflate(push.Encode()))
-	if err != nil && RefusalOf(err).Status == 0 {
+	if len(push.Times) > 0 && RefusalOf(err).Status == http.StatusBadRequest {
+		// It may be on release 3.0, and too far behind to say hello. The writes matter more than their times.
+		push.Times = nil
+		return l.Push(ctx, address, token, push)
+	} else if err != nil && RefusalOf(err).Status == 0 {
 		return pushed, ErrNoAnswer
 	} else if err != nil {
 		return pushed, err

@@ -106,8 +106,12 @@ async function pushToAny(link: Link, request: Prepared, signal: AbortSignal, slo
   let failure: DepotError | undefined;
   for (const url of link.parents()) {
     try {
-      const body = encodePush({ ...request, oldest: request.oldest && url === request.parent });
-      return await link.push(url, body, slowness, signal);
+      const oldest = request.oldest && url === request.parent;
+      const send = (dated?: boolean) => link.push(url, encodePush({ ...request, oldest, dated }), slowness, signal);
+      // It may be on release 3.0, and too far behind to say hello. The saves matter more than their times.
+      return await send(request.dated).catch((error) =>
+        request.dated && error?.status === 400 ? send(false) : Promise.reject(error),
+      );
     } catch (thrown) {
       failure = moreTelling(failure, asDepotError(thrown));
     }
