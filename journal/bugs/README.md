@@ -467,6 +467,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Last4: A lost view stops the outbox while another parent is down](bug-last4-empty-clock-passes-for-a-new-disk.md) | 2027-01-09 | Fixed |
 | [Last5: A write that was set aside is made after a restore](bug-last5-set-aside-write-made-after-a-restore.md) | 2027-01-09 | Fixed |
 | [Last6: With long rounds, an import in a large cluster never begins](bug-last6-import-with-long-rounds.md) | 2027-01-09 | Fixed |
+| [Greeting1: A starting edge holds a keyed write for 30 seconds if its parent is behind it](bug-greeting1-a-keyed-write-waits-for-a-parent-that-is-behind.md) | 2027-01-10 | Open |
 | [Latch1: An edge on an old image ignores its only living parent, if a dead one had shown it more](bug-latch1-an-old-image-ignores-its-only-parent.md) | 2027-01-10 | Open |
 | [Latch2: Go's UpdateDoc dropped a zero that was set over a conflict, beside a Counter at 0](bug-latch2-a-zero-over-a-conflict-beside-a-counter.md) | 2027-01-10 | Fixed |
 | [Latch3: After a restore sets one save aside, a tablet sends its readings in quadratic time](bug-latch3-readings-are-not-thinned-after-a-set-aside.md) | 2027-01-10 | Open |

@@ -3,6 +3,7 @@ package edges_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/bugtest"
@@ -135,6 +136,24 @@ func TestAnEdgeCountsNoIncrementOfABatchThatItDoesNotSendAgain(t *testing.T) {
 			y.relink(y.quarry)
 			y.settle()
 			y.at(y.b).wantCount(11)
+		})
+	})
+}
+
+func TestAnEdgeThatStartsAtAParentThatIsBehindItTakesAKeyedWriteAtOnce(t *testing.T) {
+	bugtest.ExpectFailure(t, "Greeting1", `the write has waited`, func(t *testing.T) {
+		story(t, func(y yard) {
+			y.Partition(y.b)
+			y.at(y.a).put(wagon, "fit", "")
+			y.quarry.Settle()
+			y.quarry.Options.Parents = y.quarry.Options.Parents[1:]
+			y.quarry.Restart()
+			y.Sleep(6 * time.Second) // until the parent has answered some call
+			began := time.Now()
+			_, err := y.quarry.Client().Put(y.T.Context(), "wagon/8", []byte("stopped"), "", client.IdempotencyKey("job 9"))
+			if waited := time.Since(began); err != nil || waited > 5*time.Second {
+				t.Errorf("the write has waited for %s: %v", waited, err)
+			}
 		})
 	})
 }
