@@ -58,3 +58,49 @@ The seventh leaves a document with a ban, a remaking or an unread patch to a rea
 The argument needs equal clocks to mean equal data, which is false between the branches of a fork that nobody has found yet. A wrong old row would then leave a stray entry.
 So each scrub sums an index's entries, compares that with the digest that the rows have kept, and has the index built again if they differ.
 
+## Figures
+
+Unless it says otherwise, each figure is of one run on a machine with five times as many threads as cores, so a difference of under a fifth shows little. Nothing was run at 40 million documents.
+
+`BenchmarkIndexes -documents 1000000 -edits 400000` follows the same edits with terms and without, side by side. It has three indexes, and includes their flushes and compactions.
+
+| µs an edit | without terms | with |
+| --- | --- | --- |
+| a patch of no indexed field | 2.6 | 0.6 |
+| one indexed field | 19.4 | 5.2 |
+| three indexed fields | 35.3 | 22.8 |
+| the lab's patches, three rounds | 11.4, 10.9, 9.3 | 5.7, 3.9, 4.7 |
+
+Of the lab's indexed edits 11% still need a read. They are those of the hot keys, which are edited again within a reference's few seconds, and whose rows are in the memtable.
+
+On a quiet machine, `bench feed` with one index, 4 million documents and 42 saves a second was run in turn against release 3.0. The new side also had [the slower census](a-census-at-a-fixed-rate.md), and two changes to the log and the links.
+
+| | release 3.0 | now |
+| --- | --- | --- |
+| µs an edit, three runs | 20.6, 24.8, 20.4 | 16.0, 17.3, 15.2 |
+| bytes on the wire | 67.7 | 74.3 |
+| bytes written | 221 | 220 |
+
+In a profile of that benchmark, following took 5.5% of the member, and the origin's list 1.8%. The list then lost its own clock, which had been half of that.
+
+Two real members with one index, of which one makes every edit, in batches of 100 or 500:
+
+| µs an edit | origin, 3.0 | origin, now | receiver, 3.0 | receiver, now |
+| --- | --- | --- | --- | --- |
+| an import, two runs | 27.8, 28.3 | 27.7, 29.0 | 10.5, 10.2 | 6.0, 5.8 |
+| ever-new random keys, two runs | 42.3, 49.8 | 40.7, 37.2 | 15.4, 16.9 | 12.1, 12.4 |
+| a read and a patch of the indexed field | 74 | 77 | 18.4 | 13.9 |
+| the same, one at a time | 760 | 774 | 155 | 161 |
+| catching up with those after a kill, with the start and the index | | | 15.6 | 5.3 |
+
+The import at first cost its origin 37% more, since a new document was merged for its terms. Its rows now come from the patch alone.
+
+With 10 million documents in 1.9 GB, 384 MiB of memory and a disk of 2,000 reads a second, 5,000 indexed edits a second needed 355 reads in 40 s. The index never lagged by a second, and no query got 503.
+The same held for 1,000 a second at 200 reads a second, though a query's own reads then took it 1.1 s.
+
+## What it costs, and what is left
+
+- **Terms add about 6 bytes to an edit with one index.** An edit that changes it has 23. Six of those name the reference, which a frame could say once.
+- **An index writes as much as before,** about 130 bytes an edit for three once compaction has settled. With the store's own, that was 390 to 610 in 23 rounds at a twentieth of the full size and memory, against a target of 300. By their sizes, the rows are a third of the index's share, and the second option above was the way to lose them.
+- **Catching up with an index reaches 190,000 edits a second** when every edit is indexed, against 64,000 before and a target of 400,000.
+- **After a split that outlasts the list,** neither side's references cover the other's floor, so the backlog is read as in release 3.0. So is every edit while a small state delta's keys are being checked, and at level 3.

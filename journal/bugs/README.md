@@ -629,6 +629,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Promise5: A document is ordered by a value that does not match](bug-promise5-ordered-by-a-value-that-does-not-match.md) | 2027-01-09 | Fixed |
 | [Promise6: After a resync, a conflict that a delete had uncovered was not listed](bug-promise6-delete-uncovers-a-conflict.md) | 2027-01-09 | Fixed |
 | [Public14: A line that dropped large packets in silence never linked](bug-public14-large-packets-are-dropped.md) | 2027-01-10 | Fixed |
+| [Public15: Closed orders slowed the query for open ones](bug-public15-closed-orders-slow-a-query.md) | 2027-01-10 | Fixed |
 | [Public18: A CSV with semicolons and decimal points was refused](bug-public18-semicolons-and-decimal-points.md) | 2027-01-10 | Fixed |
 | [Public1: Behind the guide's nginx, a backup was cut after 1 GiB](bug-public1-a-large-backup-behind-nginx.md) | 2027-01-09 | Fixed |
 | [Public10: A clock that was reset revived expired tokens](bug-public10-reset-clock-revives-tokens.md) | 2027-01-09 | Fixed |

@@ -78,11 +78,15 @@ func (q *Query) hash() uint64 {
 	return xxhash.Sum64(b)
 }
 
-// lease returns the cursor at which a page begins, and keeps the index as that needs it. It needs the set's lock.
+// lease returns the cursor at which a page begins, and keeps the index as that needs it.
+// It needs the set's lock. Unless it fails, walk must follow.
 func (p *plan) lease(after *cursor) (cursor, error) {
 	ix := p.ix
-	if after != nil && after.opening == ix.opening && ix.leases.renew(after.version) {
-		return *after, nil
+	if after != nil && after.opening == ix.opening {
+		var held bool
+		if p.entries, held = ix.leases.renew(after.version, ix.tree); held {
+			return *after, nil
+		}
 	}
 	c := cursor{folder: ix.folder(), opening: ix.opening, version: ix.Version, digest: ix.Digest}
 	if p.inKeyOrder() {
@@ -94,6 +98,7 @@ func (p *plan) lease(after *cursor) (cursor, error) {
 		}
 	}
 	ix.lease()
+	p.entries, p.current = ix.tree.Snapshot(), true
 	return c, nil
 }
 

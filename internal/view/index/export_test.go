@@ -159,3 +159,11 @@ func (s *Set) FlushNow(ctx context.Context) error {
 	ix.flush()
 	return ix.tree.Await(ctx, ix.lastFlush)
 }
+
+// Retained counts the old sets of tables that the first index keeps for its leases.
+func (s *Set) Retained() int {
+	l := &s.all()[0].leases
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.retained)
+}

@@ -129,7 +129,12 @@ func (s *Set) load(ix *index, now *kv.Moment) error {
 		// Compaction then gives every entry to the merge operator, which forgets its past.
 		Replicated: lsm.Range{From: []byte{tableEntries}, To: []byte{tableRows}},
 		MergeOperator: func(b []byte, histories [][]byte, whole bool) ([]byte, error) {
-			return foldHistories(b, histories, whole, ix.leases.versions())
+			return foldHistories(b, histories, whole, ix.leases.leased.get())
+		},
+		OperatorUnder: func([]byte) lsm.MergeOperator {
+			return func(b []byte, histories [][]byte, whole bool) ([]byte, error) {
+				return foldHistories(b, histories, whole, ix.leases.inTree.get())
+			}
 		},
 		Check:         func(metadata []byte) error { return s.resume(ix, metadata) },
 		BeforeFlushed: func() error { return s.eng.Log().Sync(ix.ctx, s.eng.Log().Head()) }, // or a crash could take back what the index has
@@ -181,6 +186,7 @@ func (s *Set) resume(ix *index, metadata []byte) error {
 func (ix *index) close() {
 	ix.fail(context.Canceled)
 	ix.queries.Wait()
+	ix.leases.expire(0)
 	if ix.tree != nil {
 		ix.tree.Close()
 	}
@@ -193,7 +199,6 @@ func (ix *index) flush() {
 	if len(ix.writes) > 0 {
 		panic("flush an index whose checkpoint is ahead of its tree")
 	}
-	ix.leases.expire()
 	ix.Opening = ix.opening
 	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
 	ix.lastFlush = ix.tree.Freeze(metadata)

@@ -61,6 +61,10 @@ type plan struct {
 	group      int // which field the query groups by, or -1
 	// covers says that the entries show all that the query's conditions ask about.
 	covers bool
+
+	// entries are those that the page reads, once it has its lease. current says that it reads their latest version.
+	entries *lsm.Snapshot
+	current bool
 }
 
 // plansFor returns a plan for each of some indexes that has every match of a query, the most promising first.

@@ -99,10 +99,11 @@ func (s *Set) purge() {
 		}
 		ix.flush()
 		ix.purger.running.Store(true)
-		began, flush := time.Now(), ix.lastFlush
+		began, flush, current := time.Now(), ix.lastFlush, ix.Version
 		ix.queries.Go(func() {
 			defer func() { ix.purger.finish(time.Since(began)) }()
 			if ix.tree.Await(ix.ctx, flush) == nil {
+				ix.leases.move(current, ix.tree)
 				_ = ix.tree.CompactRange(ix.ctx, keys) // the tree's own compactions report a disk that fails
 			}
 		})

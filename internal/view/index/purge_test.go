@@ -97,3 +97,30 @@ func TestForgettingSparesWhatAPagedQueryHasYetToWalk(t *testing.T) {
 		}
 	})
 }
+
+// Each poll gives out a cursor that could see all that day's orders, and only the first is ever used.
+func TestCursorsThatAreNeverUsedKeepNoClosedOrderInTheWay(t *testing.T) {
+	withClosedOrders(t, 0, func(t *testing.T, d *depot) {
+		q := where(`{"/status":"open"}`, index.Query{Limit: 10})
+		var first index.Answer
+		for day := range 4 {
+			d.setOrders(10+day*1500, 10+(day+1)*1500, "open")
+			answer, err := d.ask(q)
+			if must(t, err); day == 0 {
+				first = answer
+			}
+			d.setOrders(10+day*1500, 10+(day+1)*1500, "closed")
+		}
+		if time.Sleep(10 * time.Second); d.indexes.StepsThroughEntries() != 6010 {
+			t.Errorf("a walk takes %d steps for 6,010 documents", d.indexes.StepsThroughEntries())
+		}
+		d.setOrders(0, 1510, "open")
+		q.After, q.Limit = first.Next, 2000
+		if rest, err := d.ask(q); err != nil || len(rest.Items) != 1500 {
+			t.Errorf("the first cursor gives %d more: %v", len(rest.Items), err)
+		}
+		if time.Sleep(index.LeaseIdle + 5*time.Second); d.indexes.Retained() > 0 {
+			t.Error("the old tables outlast the cursors")
+		}
+	})
+}

@@ -67,8 +67,14 @@ func (s *Set) audit(ctx context.Context, ix *index, rest func(ctx context.Contex
 	}
 	at, want := ix.lease(), ix.Digest
 	s.lock.Unlock()
-	for from := []byte{tableEntries}; from != nil; rest(ctx, stepEntries*chargedBytes) {
-		entries := ix.tree.Walk()
+	for from := []byte{tableEntries}; from != nil; {
+		rest(ctx, stepEntries*chargedBytes)
+		snapshot, held := ix.leases.renew(at, ix.tree)
+		if !held {
+			return nil
+		}
+		entries := snapshot.Walk()
+		snapshot.Close()
 		entries.Seek(from, []byte{tableEntries + 1})
 		for n := 0; entries.Valid() && n < stepEntries; n++ {
 			if len(stateAt(entries.Value(), at)) > 0 {
@@ -79,7 +85,7 @@ func (s *Set) audit(ctx context.Context, ix *index, rest func(ctx context.Contex
 		if from = nil; entries.Valid() {
 			from = slices.Clone(entries.Key())
 		}
-		if err := entries.Close(); err != nil || ctx.Err() != nil || !ix.leases.renew(at) {
+		if err := entries.Close(); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}

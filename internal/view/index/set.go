@@ -305,6 +305,7 @@ func (s *Set) tend() {
 	full := len(s.all()) > 0 && s.eng.Volume().Full() // and then the log's room is wanted now
 	s.follower.advanceRewinds()
 	for _, ix := range s.all() {
+		ix.leases.expire(LeaseIdle)
 		if ix.unproven.Load() && !ix.failed() && ix.saved().Opening == ix.opening {
 			ix.unproven.Store(false)
 		}

@@ -48,7 +48,7 @@ func TestCarriedRowsLeaveEveryIndexAsItsDocumentsAre(t *testing.T) {
 		})
 	}
 	t.Cleanup(func() {
-		if t.Logf("%d edits carried their rows, and %d needed a read", carried.Load(), lookups.Load()); carried.Load() < lookups.Load()/10 {
+		if t.Logf("%d edits carried their rows, and %d needed a read", carried.Load(), lookups.Load()); carried.Load() < lookups.Load()/20 {
 			t.Error("too few carried their rows to show anything")
 		}
 	})

@@ -27,7 +27,7 @@ type walker struct {
 	lastItem []byte
 	// stoppedAt is the last entry that was looked at, unless the walk went through all its ranges.
 	stoppedAt []byte
-	visited   int // entries in the range in hand
+	visited   int // live entries in the range in hand
 	// candidates wait to be read together.
 	candidates []candidate
 	expander   *envelope.Expander
@@ -43,6 +43,7 @@ type walker struct {
 // walk fills a page, and ends the query's use of the index.
 func (p *plan) walk(pg *page) error {
 	defer p.ix.queries.Done()
+	defer p.entries.Close()
 	caller := pg.ctx
 	ctx, cancel := context.WithCancelCause(caller)
 	defer cancel(nil)
@@ -104,7 +105,7 @@ func beyond(ranges []lsm.Range, last []byte, backward bool) (rest []lsm.Range) {
 }
 
 func (w *walker) forward(ranges []lsm.Range) error {
-	entries := w.ix.tree.Walk()
+	entries := w.entries.Walk()
 	defer entries.Close()
 	for _, r := range ranges {
 		steps := entries.Steps()
@@ -117,10 +118,8 @@ func (w *walker) forward(ranges []lsm.Range) error {
 }
 
 func (w *walker) backward(ranges []lsm.Range) error {
-	snapshot := w.ix.tree.Snapshot()
-	defer snapshot.Close()
 	for _, r := range slices.Backward(ranges) {
-		entries := snapshot.Walk()
+		entries := w.entries.Walk()
 		entries.SeekBack(r.From, r.To)
 		err := w.visitRange(entries, r, 0)
 		if _ = entries.Close(); err != nil {
@@ -134,7 +133,7 @@ func (w *walker) backward(ranges []lsm.Range) error {
 func (w *walker) visitRange(entries *lsm.Walk, keys lsm.Range, steps int) error {
 	w.visited = 0
 	err := w.visitAll(entries)
-	if wasted := entries.Steps() - steps - usualSteps*w.visited; wasted > wastedMin {
+	if wasted := entries.Steps() - steps - usualSteps*w.visited; wasted > wastedMin && w.current {
 		if w.stoppedAt != nil {
 			keys = upTo([]lsm.Range{keys}, w.stoppedAt, w.page.q.Reverse)[0]
 		}
@@ -147,8 +146,8 @@ func (w *walker) visitRange(entries *lsm.Walk, keys lsm.Range, steps int) error 
 func (w *walker) visitAll(entries *lsm.Walk) error {
 	for ; entries.Valid(); entries.Next() {
 		var err error
-		w.visited++
 		if state := stateAt(entries.Value(), w.page.cursor.version); len(state) > 0 {
+			w.visited++
 			err = w.visit(entries.Key(), state)
 		}
 		if err == nil {
@@ -236,8 +235,8 @@ func (w *walker) parseTerms(entry []byte) error {
 func (w *walker) stateOf(key string, terms tuple, field int, term selector.Term) ([]byte, error) {
 	terms[field], w.page.work = term, w.page.work+documentWork
 	w.page.footprint.addDocument(document.Prefix + key) // that entry may be outside the walk
-	history, err := w.ix.tree.Get(appendEntryKey(nil, &terms, key))
-	return stateAt(history, w.page.cursor.version), err
+	history, err := w.entries.Get(appendEntryKey(nil, &terms, key))
+	return stateAt(history.Value, w.page.cursor.version), err
 }
 
 // isLeast reports whether the conditions admit none of a document's entries below one, among those of its group.
