@@ -265,7 +265,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Start and serve whatever the network does](start-whatever-the-network-does.md) | 2027-01-08 | In force |
 | [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |
 | [Keys are rotated by copying files, in two steps](key-rotation.md) | 2027-01-05 | In force |
-| [Read and write one format](one-format.md) | 2027-01-08 | In force |
+| [Read and write one format](one-format.md) | 2027-01-08 | Replaced by [rolling upgrades](rolling-upgrades.md) |
 | [One cluster format, pinned everywhere before it is used anywhere](upgrades.md) | 2027-01-05 | Replaced by [one format](one-format.md) |
 | [Read a store's format before deleting anything in it](format-before-sweep.md) | 2027-01-05 | In force |
 | [What release 1.1 fixed, and what that cost](fixes-of-release-1-1.md) | 2027-01-06 | In force, as a record of that release |

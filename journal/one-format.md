@@ -1,6 +1,6 @@
 # Read and write one format
 
-2027-01-08. In force.
+2027-01-08. Replaced by [rolling upgrades](rolling-upgrades.md).
 
 **The problem.** Release 1.1 (`884e4637`) [ran beside 1.0](upgrades.md), so it had two encodings of batches, contexts, reports and offers, and a branch on the format wherever they differed.
 Two dozen of its fixes waited for the operator to finalize, and the mix had three open bugs of its own. The [new records](headers-and-ranges.md) cannot be written in either older format.

@@ -36,7 +36,32 @@ What was decided while building it:
 - **A report has a flag for the level.** A relay on 3.0 would drop it, but it is set only where there is no such relay.
 - **A salvage refuses a folder of a higher level than its member's,** since it makes edits of stored values as they are.
 - **A change of behaviour goes by a flag in the edit, and not by the reader's level.** [Audit8](bugs/bug-audit8-two-dots-after-a-stand-in.md) was to be cured by showing every edge's write under its label from the raise on. That would have changed the dot and ETag of each earlier write, at a different moment at each member.
+- **Link 3 has no copies of the codecs for frames and ranges.** The plan was to freeze copies before the log or the store changed. But link 3 is used only at level 3, where the disk has 3.0's forms too, and link 4 turned out to keep both codecs. Samples from 3.0's encoders freeze them instead. Only the control message has a codec of its own.
+- **Every member names a straggler.** At first only those that called it did, and the rest blamed the network.
+
+## What it costs
+
+**Downtime.** One member on one core had 40 million documents and one index, in 4.2 GB. Its one peer was away, so its log grew from 40 to 340 MB. It took 5,000 to 17,000 patches a second for 20 s before each restart, and its files were in the page cache. Other work kept the machine's load average above 100. The times run from the signal to the first answer. The target is 5 s.
+
+| restart | runs | first write, median | first write, worst | first query, median | first query, worst |
+| --- | --- | --- | --- | --- | --- |
+| 3.0 to 4.0, by SIGTERM | 5 | 1.04 s | 1.14 s | 3.7 s | 4.9 s |
+| 3.0 to 4.0, by SIGKILL | 4 | 1.2 s | **5.5 s** | 4.0 s | **6.5 s** |
+| to 3.0, by either | 7 | 1.07 s | 1.25 s | 2.6 s | 6.2 s |
+
+Nothing is converted at a start, so an upgrade costs what any restart does. In the worst run the killed process took a second just to end, and two more runs did not show it again. A query waits for its index to follow the replayed log, in both releases. A log of 8 GiB, a cold cache and a start with neighbours were not timed.
+
+**The raise.** Every link is made afresh. In fake time, with whole members and round trips of 60 ms, a write was made every 200 ms:
+
+| members | all at level 4 | everywhere, usually | everywhere, at worst |
+| --- | --- | --- | --- |
+| 100 | 1.7 s | 0.3 s | 0.9 s |
+| 300 | 1.3 s | 0.5 s | 0.8 s |
+
+A raised member calls its neighbours at its next round, and not at once. That was expected to cost a round at each hop. It costs about one in all, since the first of many neighbours to call is soon, so nothing was built for it.
 
 ## How it is tested
 
-`TestARecordedRunUpgradesFromRelease3` builds release 3.0 from the repository's history, and upgrades a cluster under the recorder's load. The stories in `sim/stories/upgrade_test.go` have the power cuts, the failing disks and the removed member.
+`TestARecordedRunUpgradesFromRelease3` builds release 3.0 from the repository's history, and upgrades a cluster under the recorder's load. The stories in `sim/stories/upgrade_test.go` have the power cuts, the failing disks and the removed member. `TestSchedulesOfUpgrades` plays random faults at level 3 and through a raise, and `TestTabletsOfRelease3AreUpgradedBeforeOrAfterTheirParents` runs 3.0's page in a browser.
+
+A cut of half a second made no replay in 3.0, whose live lane closes any gap of under 25,000 edits. So the script fills each gap, and demands that the counts of replays and state deltas rise.

@@ -60,14 +60,17 @@ func (u *Upgrade) firstMember() {
 	u.catchUpEveryWay(m)
 }
 
-// goBack returns that member to the earlier release, with all that the later one has written, and then upgrades it again.
-// It changes its release three times during one state delta.
+// goBack returns those two to the earlier release, with all that the later one has written, and then upgrades them again.
+// The member changes its release three times during one state delta.
 func (u *Upgrade) goBack() {
-	m := u.c.Members()[0]
-	heal := u.isolate(m) // so that the earlier release must send the later one's edits from its log
-	u.sleep(500, 500)
-	u.install(m, u.earlier)
-	heal()
+	m, edge := u.c.Members()[0], u.c.Edges[0]
+	for _, site := range []*rig.Member{edge, m} {
+		heal := u.isolate(site) // so that the earlier release must send the later one's edits from its disk
+		u.sleep(500, 500)
+		u.install(site, u.earlier)
+		heal()
+	}
+	defer u.install(edge, u.later)
 	u.await(m, "answers after going back", isReady)
 	u.scrub(m)
 	u.await(m, "finds its folder sound", func(s *rig.Status) bool { return s.Damage.Found == 0 && !s.Says("log_damaged") })
