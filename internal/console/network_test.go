@@ -48,6 +48,7 @@ func TestTroubledMembersAreListedMostUrgentFirst(t *testing.T) {
 		"/v1/status": map[string]any{
 			"name": "d000", "clock_digest": "", "state": "ready", "members": 599, "waiting_for": []string{"d204", "d333", "d017"}, "conditions": []any{},
 			"neighbours": 8, "tombstones": 0, "store_bytes": 0, "unflushed_bytes": 0, "log_bytes": 0, "disk_free_bytes": 0, "uptime_seconds": 0,
+			"format":   node.FormatStatus{InUse: 4, Newest: 4},
 			"catch_up": replication.CatchUp{Kind: "state_delta", Peer: "d042", Done: 3, Total: 8},
 		},
 	}
