@@ -59,6 +59,7 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 		return names
 	}
 	_, section, _ := bytes.Cut(read(t, "../README.md"), []byte("\n## Known issues\n"))
+	section = slices.Concat(section, read(t, "../docs/known-issues.md"))
 	listed, tested := namesIn(section, knownIssue), namesIn(testSources(t), expectedFailure)
 	scenes, _ := filepath.Glob("bugtest/scenes/testdata/open/*.py")
 	for _, scene := range scenes {
@@ -70,7 +71,7 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	for _, entry := range entries {
 		open = append(open, namesIn(read(t, entry), openEntry)...)
 	}
-	places := map[string][]string{"a place in the README's known issues": listed, "a test that is expected to fail": tested, "an open entry in the journal": open}
+	places := map[string][]string{"a place in the known issues": listed, "a test that is expected to fail": tested, "an open entry in the journal": open}
 	for _, bug := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, tested, open)))) {
 		for place, names := range places {
 			if !slices.Contains(names, bug) {

@@ -45,7 +45,7 @@ func only(name string) string {
 	return "^" + strings.ReplaceAll(regexp.QuoteMeta(name), "/", "$/^") + "$"
 }
 
-var errGone = errors.New("its test passed; if it is fixed, make the test an ordinary one, and take it from the README's known issues")
+var errGone = errors.New("its test passed; if it is fixed, make the test an ordinary one, and take it from the known issues")
 
 // judge returns nil if a test's process failed, and only for the reason.
 func judge(output []byte, exit error, reason *regexp.Regexp) error {

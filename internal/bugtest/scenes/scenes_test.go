@@ -51,7 +51,7 @@ func TestEachOpenBugStillShows(t *testing.T) {
 				return
 			}
 		}
-		t.Error("the bug did not show; if it is fixed, take it from the README's known issues, and move its scene to testdata/fixed")
+		t.Error("the bug did not show; if it is fixed, take it from the known issues, and move its scene to testdata/fixed")
 	})
 }
 
