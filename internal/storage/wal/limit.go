@@ -176,6 +176,7 @@ func (l *Log) dropIfOldest(s *stream, seg segment) error {
 		return nil
 	}
 	l.noteDropped(s, seg.spans)
+	defer l.forgetDirectory(seg.salt)
 	return s.dropOldest()
 }
 

@@ -114,6 +114,7 @@ type Log struct {
 	opts        Options
 	window, own *stream
 	witness     *witnessFile
+	directories directories
 	damageFound atomic.Uint64
 	flushWanted atomic.Bool
 	sparing     atomic.Bool  // the own stream is outside the limit
@@ -195,6 +196,7 @@ func newLog(opts Options) *Log {
 		toWrite: signal.NewNudge(), toShed: signal.NewNudge(), toAllocate: signal.NewNudge(), toHurry: signal.NewNudge(),
 		thisSync: new(signal.Broadcast), nextSync: new(signal.Broadcast),
 	}
+	l.directories = directories{mu: signal.NewMutex(), scanned: map[uint32]uint64{}}
 	newStream := func(name string) *stream {
 		return &stream{
 			files: opts.FS, dir: opts.FS.PathJoin(opts.Dir, name), segmentBytes: min(opts.Limit/16, segmentBytesMax),

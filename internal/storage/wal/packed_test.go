@@ -211,6 +211,29 @@ func fleetLog(b *testing.B, disk int, memory int64) (l *Log, origins []causal.Or
 	return l, origins
 }
 
+// BenchmarkScatteredCursors gives each of a link's 22 origins some credit in turn, at a place of its own in the log.
+func BenchmarkScatteredCursors(b *testing.B) {
+	const cursors, credit = 22, 20
+	l, origins := fleetLog(b, format.Current, 10<<20)
+	must(b, l.Roll())
+	s, yielded, began := l.Select(hadNothing), 0, processorTime()
+	for n := 0; b.Loop(); n++ {
+		o := origins[n%cursors]
+		if given := s.Given(o); given == 0 || given > 850 {
+			s.Want(o, uint64(1+n%cursors*30), 0)
+		}
+		s.Allow(o, s.Given(o)+credit)
+		yielded += len(drain(b, s, 32<<10))
+	}
+	b.ReportMetric(float64(processorTime()-began)/float64(yielded), "cpu-ns/yielded")
+}
+
+func processorTime() int64 {
+	var u syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // fails only for a bad argument
+	return u.Utime.Nano() + u.Stime.Nano()
+}
+
 // BenchmarkSelection reads some origins of 600 from the start of a log.
 func BenchmarkSelection(b *testing.B) {
 	for _, from := range []struct {

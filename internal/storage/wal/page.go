@@ -25,9 +25,10 @@ type page struct {
 	damaged bool
 
 	// A packed page is part of a file, and unpacks only the entries that are asked for.
-	book   *packed.Codebook
-	chunk  []byte
-	starts []uint32 // of each entry in the chunk
+	book    *packed.Codebook
+	chunk   []byte
+	chunkAt int64    // in the file
+	starts  []uint32 // of each entry in the chunk
 }
 
 func (p *page) end() spot { return p.first + spot(len(p.origins)) }
@@ -100,7 +101,8 @@ func (r *reader) readPackedPage(seg *segment, position uint64, spent page) (p pa
 		return page{}
 	}
 	r.stream.noteBookmark(seg.salt, bookmark{h.first, file.offset})
-	p = page{first: spot(h.first), chunk: file.chunk, origins: spent.origins[:0], starts: spent.starts[:0]}
+	p = page{first: spot(h.first), origins: spent.origins[:0], starts: spent.starts[:0]}
+	p.chunk, p.chunkAt = file.chunk, file.chunkAt
 	for ok && h.coding == packedCoding && spot(h.first) == p.end() && h.next() <= seg.next {
 		at := int(file.offset - file.chunkAt)
 		payload, intact := h.payload(p.chunk[at:min(at+h.size(), len(p.chunk))])

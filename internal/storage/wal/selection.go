@@ -21,7 +21,8 @@ const (
 // their batches in the order of the log, oldest first. So a batch comes after all that it depends on, if those are
 // wanted too and have credit. An origin that is out of credit, or has come to a gap, holds up no other.
 //
-// It holds one page of entries at most, and no file, so it needs no closing. One goroutine at a time may use it.
+// It holds one page of entries and its cursors' listings at most, and no file, so it needs no closing.
+// One goroutine at a time may use it.
 type Selection struct {
 	log      *Log
 	had      func(causal.Origin) uint64
@@ -42,7 +43,7 @@ type Selection struct {
 
 	page        page
 	window, own reader
-	searched    uint32 // the salt of the last segment that was found to have something wanted
+	sealed      sealedReading
 	yielded     []Entry
 	// While it reads files, it keeps the last packed page, and unpacks batches at the end of plain.
 	spent page
@@ -55,8 +56,9 @@ type Selection struct {
 type originCursor struct {
 	origin       causal.Origin
 	given, until uint64
-	from         spot   // zero until it has been located
-	awaitsSync   uint64 // the position of its next entry, if that is an own one which was not synced (R5)
+	from         spot    // zero until it has been located
+	awaitsSync   uint64  // the position of its next entry, if that is an own one which was not synced (R5)
+	listing      listing // what is left of its entries in the sealed segment that it was last in
 	scanning     bool
 	stopped      bool // by a gap, or by Forget
 }
@@ -161,6 +163,7 @@ func (s *Selection) Passed() uint64 {
 // again at once, even if it has returned none. The slice lasts until then. The batches are shared, and may be kept.
 // After an error the entries still count, the origins that it concerns are among the Gaps, and the others go on.
 func (s *Selection) Next(bytes int) (entries []Entry, more bool, err error) {
+	defer s.sealed.closeFile()
 	clear(s.yielded)
 	s.yielded = s.yielded[:0]
 	synced := s.log.Synced()
@@ -290,30 +293,30 @@ func (s *Selection) adopt(o causal.Origin) bool {
 
 // turnPage reads the page at the scan's spot, or else moves the scan. Its cost is in entries passed.
 func (s *Selection) turnPage() (cost int, atEnd bool, err error) {
-	const skipCost, readCost = passedMax / 64, passedMax / 4
+	const entryCost, readCost = 32, passedMax / 4
+	wholePage := true
 	if s.at < 0 {
-		err = s.readOwnPage()
+		wholePage, cost, err = false, readCost, s.readOwnPage()
+		s.read += uint64(len(s.page.origins))
 	} else if p, inMemory := s.log.recentPage(uint64(s.at)); inMemory {
 		if s.page, atEnd = p, len(p.origins) == 0; atEnd && s.sawDamage {
 			s.stopAtLostEnds()
 		}
 		if s.idle++; s.idle == idlePages {
-			s.spent, s.plain, s.window.book = page{}, nil, placedCodebook{}
+			s.releaseBuffers()
 		}
 		return 0, atEnd, nil
-	} else if s.spent.has(s.at) { // as when a late origin is given a little more credit
-		s.page, s.idle = s.spent, 0
-		return 0, false, nil
-	} else if next := s.log.window.skip(uint64(s.at), s.wantsFrom); next > uint64(s.at) {
-		s.at, s.unseen = spot(next), max(s.unseen, spot(next))
-		return skipCost, false, nil
-	} else {
-		s.page, err = s.window.readPage(uint64(s.at), s.spent)
-		if s.idle = 0; s.page.book != nil {
-			s.spent = s.page
-		} else {
-			s.spent.origins = s.spent.origins[:0] // since the attempt may have written over its chunk
+	} else if s.idle = 0; s.enterSealed() {
+		if s.replan {
+			return entryCost, false, nil
 		}
+		before := s.read
+		s.page = page{}
+		wholePage, err = s.turnSealedPage()
+		cost = entryCost + int(s.read-before)
+	}
+	if wholePage {
+		cost, err = cost+readCost, s.readWholePage()
 	}
 	if errors.Is(err, ErrDropped) {
 		s.relocate()
@@ -321,9 +324,34 @@ func (s *Selection) turnPage() (cost int, atEnd bool, err error) {
 	} else if err != nil {
 		s.stopAtUnreadable()
 	}
-	s.read += uint64(len(s.page.origins))
 	s.sawDamage = s.sawDamage || s.page.damaged
-	return readCost, false, err
+	return cost, false, err
+}
+
+func (s *Selection) readWholePage() (err error) {
+	if s.spent.has(s.at) { // as when a late origin is given a little more credit
+		s.page = s.spent
+		return nil
+	}
+	if s.page, err = s.window.readPage(uint64(s.at), s.spent); s.sealed.has(s.at) {
+		s.log.noteScanned(s.sealed.seg.salt, len(s.page.origins))
+	}
+	if s.read += uint64(len(s.page.origins)); s.page.book != nil {
+		s.spent = s.page
+	} else {
+		s.spent.origins = s.spent.origins[:0] // since the attempt may have written over its chunk
+	}
+	return err
+}
+
+func (s *Selection) releaseBuffers() {
+	s.sealed.closeFile()
+	s.spent, s.plain, s.window.book, s.sealed = page{}, nil, placedCodebook{}, sealedReading{}
+	for i := range s.cursors {
+		if c := &s.cursors[i]; c.scanning {
+			c.listing = listing{}
+		}
+	}
 }
 
 // readOwnPage reads own edits that have left the window. After the last, it moves the scan to the window's start.
@@ -345,19 +373,6 @@ func (s *Selection) readOwnPage() error {
 	return nil
 }
 
-// wantsFrom reports whether a sealed segment may have an entry to yield, or a new origin.
-func (s *Selection) wantsFrom(seg *segment) bool {
-	wants := seg.salt == s.searched || len(s.followed) > 0 && spot(seg.next) > s.unseen
-	for i := 0; i < len(s.cursors) && !wants; i++ {
-		c := &s.cursors[i]
-		wants = c.scanning && seg.highest(c.origin) > c.given
-	}
-	if wants {
-		s.searched = seg.salt
-	}
-	return wants
-}
-
 // relocate follows the drop of the entry at the scan's spot.
 func (s *Selection) relocate() {
 	for i := range s.cursors {
@@ -365,6 +380,7 @@ func (s *Selection) relocate() {
 			c.scanning, c.from = false, 0
 		}
 	}
+	s.sealed.seg, s.page = segment{}, page{}
 	s.unseen, s.replan = max(s.unseen, spot(s.log.window.first())), true
 }
 

@@ -35,6 +35,16 @@ func drain(t testing.TB, s *Selection, bytes int) (all []Entry) {
 	return all
 }
 
+// earnDirectories has every sealed segment read by its directory.
+func earnDirectories(l *Log) {
+	l.window.mu.Lock()
+	segments := slices.Clone(l.window.segments)
+	l.window.mu.Unlock()
+	for _, seg := range segments {
+		l.noteScanned(seg.salt, 1<<30)
+	}
+}
+
 // A wish is what the slow model keeps of an origin's cursor.
 type wish struct {
 	given, until uint64
@@ -156,6 +166,8 @@ func (m *selectionModel) steps() map[string]func(*rapid.T) {
 	return map[string]func(*rapid.T){
 		"append": appendSome, "append more": appendSome, "read": m.read, "read again": m.read,
 		"raise the disk number": func(*rapid.T) { must(m.t, m.opts.Format.Raise()) },
+		"earn directories":      func(*rapid.T) { earnDirectories(m.log) },
+		"roll":                  func(*rapid.T) { m.sync(); must(m.t, m.log.Roll()); earnDirectories(m.log) },
 		"sync":                  func(*rapid.T) { m.sync() },
 		"state delta": func(t *rapid.T) {
 			m.clock[anyOrigin.Draw(t, "origin")] += 3
@@ -248,6 +260,58 @@ func TestASelectionStopsAtDamageAndTheOtherOriginsGoOn(t *testing.T) {
 	}
 }
 
+// Under overload each of a link's cursors is somewhere else, is often placed again, and has a little credit at a time.
+func TestScatteredCursorsReadOnlyWhatTheyYield(t *testing.T) {
+	const origins, rounds, links, cursors, credit = 200, 100, 10, 20, 4
+	origin := func(n int) causal.Origin { return causal.NewOrigin(causal.MemberID(2+n), 1) }
+	opts := options(disktest.New(), 16<<20)
+	opts.Memory = 512 << 10
+	l := open(t, opts)
+	for counter := range uint64(rounds) {
+		for n := range origins {
+			l.Append(entry(origin(n), counter+1))
+		}
+	}
+	must(t, l.Sync(t.Context(), l.Head()))
+	must(t, l.Roll())
+	var read, yielded uint64
+	for link := range links {
+		s := l.Select(hadNothing)
+		for turn := range 5 * cursors {
+			n := link*cursors + turn%cursors
+			after := uint64((7*n + turn) % (rounds - credit))
+			s.Follow(origin(n).Member(), Endless)
+			s.Want(origin(n), after, after+credit)
+			got := drain(t, s, 1<<20)
+			if len(got) != credit || !slices.Equal(got[0].Batch, entry(origin(n), after+1).Batch) {
+				t.Fatalf("after edit %d it yields %d entries", after, len(got))
+			}
+			read, yielded = read+s.TakeRead(), yielded+credit
+		}
+	}
+	// Each segment is scanned until it has earned its directory, which takes one more pass.
+	if read > (directoryScans+2)*l.Head()+yielded {
+		t.Errorf("it read %d entries to yield %d, from a log of %d", read, yielded, l.Head())
+	}
+}
+
+func TestAnEntryThatRotsAfterItsDirectoryIsMadeIsNeverYielded(t *testing.T) {
+	files := disktest.New()
+	l := open(t, options(files, 1<<20))
+	add(t, l, other, 1, 10)
+	must(t, l.Roll())
+	earnDirectories(l)
+	s := l.Select(hadNothing)
+	s.Want(other, 0, 1)
+	drain(t, s, 1<<20)
+	flipEntry(t, files, windowDir, other, 5)
+	s.Allow(other, Endless)
+	got, gaps := drain(t, s, 1<<20), s.Gaps()
+	if len(got) != 3 || !slices.Equal(gaps, []causal.Dot{{Origin: other, Counter: 5}}) {
+		t.Errorf("it yields %d entries, and the gaps %v", len(got), gaps)
+	}
+}
+
 // The log is small, so its files are sealed and dropped under the readers.
 func TestSelectionsMissNothingThatIsHeldWhileTheLogRolls(t *testing.T) {
 	const edits = 600
@@ -283,6 +347,7 @@ func TestSelectionsMissNothingThatIsHeldWhileTheLogRolls(t *testing.T) {
 		for _, o := range origins {
 			add(t, l, o, counter, counter)
 		}
+		earnDirectories(l)
 	}
 	readers.Wait()
 }

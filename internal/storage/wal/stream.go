@@ -369,15 +369,16 @@ func (s *stream) locate(d causal.Dot, floor uint64) (first, next uint64, found b
 	return 0, 0, false
 }
 
-// skip returns the position after the sealed segment that holds a position, unless that segment is wanted.
-// It then returns the position itself.
-func (s *stream) skip(position uint64, wanted func(*segment) bool) uint64 {
+// sealedAt returns the segment that holds a position, and its path, or else a zero segment if that is not sealed.
+func (s *stream) sealedAt(position uint64) (_ segment, path string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := s.holding(position); i >= 0 && i < len(s.segments)-1 && !s.segments[i].lost && !wanted(s.segments[i]) {
-		return s.segments[i].next
+	i := s.holding(position)
+	if i < 0 || i == len(s.segments)-1 {
+		return segment{}, ""
 	}
-	return position
+	seg := s.segments[i]
+	return segment{first: seg.first, next: seg.next, salt: seg.salt, spans: seg.spans}, s.path(seg)
 }
 
 // holding returns the index of the last segment that begins at or before a position, or -1. It needs mu.
