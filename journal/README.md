@@ -209,7 +209,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Compress the log's blocks, and keep the links' own coding](compress-the-log.md) | 2027-01-08 | Replaced by [frames in the log](frames-in-the-log.md) |
 | [Code the log's blocks as frames, and end large writes on a page](frames-in-the-log.md) | 2027-01-09 | Replaced by [packed batches](packed-batches.md), but for the padding |
 | [Pack a batch against a codebook, and keep its hash on the plain bytes](packed-batches.md) | 2027-01-10 | In force |
-| [Read the log by origin with one scan, and not with an index](log-by-origin.md) | 2027-01-10 | In force |
+| [Read the log by origin with one scan, and with a directory where scans repeat](log-by-origin.md) | 2027-01-10 | In force |
 | [Fold changes from bytes to bytes, and leave the unusual to the parsed merge](splice-changes.md) | 2027-01-10 | In force |
 | [Code a memtable's values as they come, and do not make the log the memtable](coded-memtable.md) | 2027-01-10 | In force |
 | [Run late compactions together, a partition each](parallel-compactions.md) | 2027-01-10 | In force |

@@ -1,4 +1,4 @@
-# Read the log by origin with one scan, and not with an index
+# Read the log by origin with one scan, and with a directory where scans repeat
 
 2027-01-10. In force.
 
@@ -23,14 +23,27 @@ A block was one run of coding, so no entry could be passed without decoding it. 
 | packed blocks | 22,600 | 1,950 | 570 |
 | memory | 2,200 | 551 | 110 |
 
-Passing a packed entry took 38 ns, against 511. Half of that is the kernel's copy. So **sending does not cost only what is sent:** a lone origin among 600 still pays for the bytes between its edits.
+Passing a packed entry took 38 ns, against 511. Half of that is the kernel's copy. So a scan alone does not cost only what is sent.
+
+## One scan was not enough
+
+We had argued against an index, since a link's 22 origins have an entry in nearly every page. That assumed that they stay together. Among 600 overloaded members they did not: credit is by origin, and cursors were placed again and again, each time at the start of a segment.
+So each had a scan to itself. `Selection.Next` took a third of the core, and one member read 82.8 million entries in two minutes to replay 29. Our benchmark had only cursors that began together.
+
+A sealed segment now gets a *directory*, which all selections share: each origin's entries, with an offset and a checksum for each. A cursor goes straight to its next entry and reads that alone, unless 32 of the next 2,048 are wanted. New origins are found in the segment's spans, with no read.
+
+- Making one at the first visit made a lone replay five times dearer. So it is made once the segment has been scanned three times over.
+- They take 24 bytes an entry, within twice the log's memory: about three million entries at `--memory 1GiB`. Beyond that the least used goes and must be earned again, but a cursor keeps its own part.
+
+`BenchmarkScatteredCursors` gives each of 22 origins credit for 20 edits in turn, each at its own place. With both programs on one crowded core, an edit took **44.0 µs of processor time before, and 5.7 after.** That is one pair of runs. Half of what is left is the system call that reads each entry.
+It has not yet run among 600 members. The segment that is being written has no directory, but is usually in memory.
 
 ## What lost
 
 | | why |
 | --- | --- |
-| Sorting each sealed segment by origin: argued | It writes every edit a third time, 60 bytes on a target of 180, and nearly all segments are dropped unread. |
-| An index of each origin's entries: argued | It takes 3 to 4 bytes an edit, and a read for each entry. A link's 22 origins have an entry in nearly every page, so the disk would read as much. |
+| Sorting each sealed segment by origin: argued | It writes every edit a third time, 60 bytes on a target of 180. |
+| A directory in every segment's file: argued | It adds a dozen bytes to every edit, and nearly all segments are dropped unread. |
 | A cursor object for each origin, merged by the link: argued | Each of a link's 22 would pass over the same blocks. |
 | A bitmap of origins for each block: argued | A block has about 270 entries, and so over a third of all origins. |
 

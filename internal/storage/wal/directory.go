@@ -157,8 +157,8 @@ func (d *directory) add(p *page, from int, first uint64) {
 	}
 }
 
-// A page of denseSpan entries is worth reading whole if denseMin of them are wanted.
-const denseSpan, denseMin = 2048, 64
+// A page of denseSpan entries costs about as much as denseMin reads of one, so it is read whole if so many are wanted.
+const denseSpan, denseMin = 2048, 32
 
 // A sealedReading is a Selection's state while it is in a sealed segment.
 type sealedReading struct {
