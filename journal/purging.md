@@ -31,4 +31,8 @@ A salvage of a folder with no hashes compared patches byte for byte, and so took
 
 Under a load with counters, the state file was saved every few rounds, with two syncs, as the wait for stability began and ended. Only a flag that is raised is now saved.
 
+**The cost between passes** is what each edit pays for this, for the dictionaries' gate and for counting spent sums. `BenchmarkRelay` was built with and without those hooks, and each pair shared one core of an overloaded machine.
+The process's processor time changed by +1.7%, +1.6%, -0.2% and +1.8%. A third of that process only makes the frames, so the worst is about 2.8% of the relaying. Two runs of one program differed by far more, and a profile gives the hooks 0.6%.
+So the aim of 2% is likely met, but not shown: it needs a quiet machine. A pass takes 16 to 25 µs for each record if it recodes them all.
+
 **Limits.** A dead part before a live one becomes a placeholder, whose name may be longer than its own. A patch within a few bytes of the limit on its size, or on a path, can have no room for those, and is left as it is.

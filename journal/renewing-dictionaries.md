@@ -45,5 +45,6 @@ Everything that enters the log or the store passes `Dictionaries.Admit`: a write
 A member waits until the retirement is stable, so that a depot which is only cut off costs no second pass. After the pass it reads its store, rewrites any partition that still names the dictionary, and from then on leaves it out of backups and state deltas.
 It then reads its log, and removes the files if there has been no use meanwhile. Any other folder in its data folder, such as a store that was set aside, keeps them. A borrowed dictionary costs only those readings, and the partitions that its values fell in.
 
-**What it costs.** Members hold different envelopes for one value, so from level 4 a digest must decode. A value that never decodes cannot be recoded, and keeps its dictionary until it is replaced.
+**What it costs.** By `BenchmarkRenewal` in `lab/seed`, on an overloaded machine, the pass takes 16 to 25 µs for each record, and the reading after it 2 to 3 µs. The store grew by 1% to 2%.
+Members hold different envelopes for one value, so from level 4 a digest must decode. A value that never decodes cannot be recoded, and keeps its dictionary until it is replaced.
 If a member loses both files and no neighbour still has one, those values are lost, and peers take no state delta from it until they have been replaced.
