@@ -73,3 +73,8 @@ The histories have no forks, give-ups, vouchers or lost prefixes. Tables cover t
 
 A start that failed to read its state went on to renew its marker, which would have stored an empty state over the real one. We saw that by reading, and it no longer does.
 With the tablet's quicker retries, a second `unblock()` could come before the first one's receipt, and did nothing. It now returns only once the view has that.
+
+**Not fixed.** `TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp` and `TestATabletRemakesAWriteWhileItFollowsItsSecondParent` fail now and then on a busy machine, and rightly.
+A write is made and deleted, its receipt is given up, and the user has it remade. Its home then lacks it while a refilled member shows it, though their clocks are equal.
+By reading, the first making's ban takes the remaking wherever no compaction has yet trimmed that ban: trimming assumes that no write is remade once its first making is stable. We have not proved that, nor tried release 3.0.
+Entering it as a first making instead would ban its stream's earlier remakings of the same key, so that is no cure.
