@@ -58,6 +58,10 @@ Nothing is converted at a start, so an upgrade costs what any restart does. In t
 | 100 | 1.7 s | 0.3 s | 0.9 s |
 | 300 | 1.3 s | 0.5 s | 0.8 s |
 
+With `depot-lab raise`, 50 real members on three cores were all at level 4 within 2.1 s. The slowest edit took 950 ms to be everywhere, and 37 ms before the raise. That is one run, at 10 edits a second. **600 real members were not timed,** for want of cores.
+
+At the member of 40 million documents the raise itself took 7 ms, and in the next two minutes no write or query took over 0.12 s. Its store was not seen to be recoded: on a crowded core the walk that comes before a new dictionary had not ended after 18 minutes. Writes and queries went on meanwhile.
+
 A raised member calls its neighbours at its next round, and not at once. That was expected to cost a round at each hop. It costs about one in all, since the first of many neighbours to call is soon, so nothing was built for it.
 
 ## How it is tested
@@ -65,3 +69,5 @@ A raised member calls its neighbours at its next round, and not at once. That wa
 `TestARecordedRunUpgradesFromRelease3` builds release 3.0 from the repository's history, and upgrades a cluster under the recorder's load. The stories in `sim/stories/upgrade_test.go` have the power cuts, the failing disks and the removed member. `TestSchedulesOfUpgrades` plays random faults at level 3 and through a raise, and `TestTabletsOfRelease3AreUpgradedBeforeOrAfterTheirParents` runs 3.0's page in a browser.
 
 A cut of half a second made no replay in 3.0, whose live lane closes any gap of under 25,000 edits. So the script fills each gap, and demands that the counts of replays and state deltas rise.
+
+Migrated members begin at level 3, and their tests found that the new link could not carry the two edits which a migration makes. Those are of member 0, which the parser of a subscription refused, so each link ended as soon as it had begun. Link 4 now takes that number, and link 3 asks for those edits in a replay, as 3.0 does.

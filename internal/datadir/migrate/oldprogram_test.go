@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/datadir/migrate"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/fixture"
 	"depotledger.example/depot/internal/replica"
@@ -409,6 +410,12 @@ func TestAContextFromAheadReplacesWhatAnOldWriteHad(t *testing.T) {
 }
 
 func TestMembersThatHadRetiredDifferentOriginsNeedNoFullResync(t *testing.T) {
+	for _, level := range []int{format.Previous, format.Current} { // each has its own link
+		t.Run(fmt.Sprint(level), func(t *testing.T) { meetWithDifferentRetirements(t, level) })
+	}
+}
+
+func meetWithDifferentRetirements(t *testing.T, level int) {
 	c := foundOld(t, cluster.Release11, 3)
 	c.writeInRuns(c.members[0], "pad", retireAfter+1)
 	c.awaitSweep(c.members[0])
@@ -419,6 +426,12 @@ func TestMembersThatHadRetiredDifferentOriginsNeedNoFullResync(t *testing.T) {
 	c.run(alone)
 	await(t, "the origins are retired", func() bool { return c.status(alone).Edits > before })
 	members := c.kill()
+	for _, m := range members {
+		if m.start(); level == format.Current {
+			must(t, m.node.Format().Raise())
+		}
+		m.stop()
+	}
 	for _, m := range members {
 		m.start()
 	}

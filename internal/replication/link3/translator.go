@@ -198,6 +198,10 @@ func (t *Translator) ask(s subscription) {
 	t.asked, t.next.subscribe, t.next.grant = &s, &s, grant{edits: math.MaxInt64}
 }
 
+// isMigrators reports whether an interest is in the edits that a migration from 1.x has made. Release 3.0 refuses such
+// an interest, and gives those edits only in a replay.
+func isMigrators(i protocol.Interest) bool { return i.Member == replica.Migrator }
+
 // restate gives a message's interests as release 3.0 takes them: each places a cursor, and none feeds a spool.
 func (t *Translator) restate(m *protocol.Message) {
 	told := map[causal.MemberID]bool{}
@@ -205,7 +209,7 @@ func (t *Translator) restate(m *protocol.Message) {
 		if delete(t.interests, i.Member); i.Edits {
 			t.interests[i.Member] = i
 		}
-		told[i.Member] = true
+		told[i.Member], t.gap = true, t.gap || isMigrators(i) && i.Edits
 	}
 	for _, member := range slices.Sorted(maps.Keys(t.interests)) {
 		if t.stale && !told[member] {
@@ -218,6 +222,7 @@ func (t *Translator) restate(m *protocol.Message) {
 	for i := range m.Interests {
 		m.Interests[i].Edits = m.Interests[i].Edits && !m.Spooling
 	}
+	m.Interests = slices.DeleteFunc(m.Interests, isMigrators)
 	from := t.Replica.ClockOf(func(member causal.MemberID) bool { return told[member] && t.interests[member].Edits })
 	from.Join(causal.ClockOf(m.From))
 	m.From = from.Dots()

@@ -151,10 +151,10 @@ func ParseMessage(payload []byte, clocks *abridge.Abridger) (m Message, err erro
 	})
 	m.Reports = ReadReports(r, clocks)
 	m.Interests = codec.ReadList(r, 6, func(r *codec.Reader) Interest {
-		return Interest{causal.ReadMember(r), r.Bool(), r.Bool(), r.Bool(), stability.ReadStamp(r)}
+		return Interest{readAuthor(r), r.Bool(), r.Bool(), r.Bool(), stability.ReadStamp(r)}
 	})
 	m.From, m.Delivered, m.Short = clocks.Read(r), clocks.Read(r), clocks.Read(r)
-	m.Ended = codec.ReadList(r, 1, causal.ReadMember)
+	m.Ended = codec.ReadList(r, 1, readAuthor)
 	m.Room, m.Pace = min(r.Uint(), 1<<40), min(r.Uint(), 1<<40)
 	return m, r.Done()
 }
@@ -172,4 +172,13 @@ func ReadReports(r *codec.Reader, clocks *abridge.Abridger) (reports []stability
 		reports, entries = append(reports, report), entries+report.Entries()
 	}
 	return reports
+}
+
+// readAuthor reads whose edits are meant. That is zero, and no member, for those that a migration from 1.x has made.
+func readAuthor(r *codec.Reader) causal.MemberID {
+	id := r.Uint()
+	if id > uint64(causal.MaxMemberID) {
+		r.Fail()
+	}
+	return causal.MemberID(id)
 }
