@@ -34,7 +34,7 @@ type Schedule struct {
 	Down     time.Duration   `default:"20s" group:"The main job" help:"How long they stay dead."`
 	LogLimit string          `default:"1GiB" group:"The main job" help:"Each member's --log-limit."`
 
-	Rise     []float64     `default:"2,3,4,8,16" group:"The rising load" help:"The rate of each step, in multiples of --rate."`
+	Rise     []float64     `default:"2,3,4" group:"The rising load" help:"The rate of each step, in multiples of --rate."`
 	Step     time.Duration `default:"20s" group:"The rising load" help:"How long each step lasts; 0 leaves the rise out."`
 	Recovery time.Duration `default:"120s" group:"The rising load" help:"How long the usual load then goes on."`
 
