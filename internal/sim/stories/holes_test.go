@@ -203,15 +203,17 @@ func TestAHoleThatHasSpreadEndsByItselfWhenAGoodCopyComesBack(t *testing.T) {
 	}
 }
 
-// loseTheFirstBlock makes the roster's and the dictionaries' records unreadable at some members.
-func loseTheFirstBlock(c *sim.Cluster, members ...*sim.Member) {
+// loseTheFirstBlocks makes the roster's and the dictionaries' records unreadable at some members.
+func loseTheFirstBlocks(c *sim.Cluster, members ...*sim.Member) {
 	for _, m := range members {
 		c.Partition(m)
 		restart(c, m)
 		c.Rounds(2)
+		flipText(c, m, []byte("revoked/")) // a dictionary may begin a block of its own
 		flipText(c, m, []byte("~dictionary/"))
 		scrub(c, m)
-		check(c, !sound(m) && m.Node().Damaged()[0].From < roster.Prefix+"~", "the damage is at %q", m.Node().Damaged())
+		damaged := m.Node().Damaged()
+		check(c, !sound(m) && damaged[0].From < roster.Prefix+"~" && damaged[0].To > roster.Prefix+"~dictionary0", "the damage is at %q", damaged)
 	}
 }
 
@@ -226,7 +228,7 @@ func TestAStateDeltaBringsTheRosterAndTheDictionariesThatAreInItsSendersHole(t *
 		fill(a, 0, stocked)
 		c.Converge(a, b)
 		c.Rounds(10)
-		loseTheFirstBlock(c, a, b)
+		loseTheFirstBlocks(c, a, b)
 		c.Heal()
 		c.Await("the sound edits to arrive", 2*sim.ConvergeRounds, func() bool { return c.Level() })
 		check(c, !sound(late) && late.Node().Revoked("stolen"), "it has no hole, or takes the revoked token")
