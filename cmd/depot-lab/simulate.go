@@ -105,7 +105,8 @@ func describeRecovery(s *report.Sheet, r fleet.Recovery) {
 	s.Note("owed_at_its_end", "%.0f edits by the median member, and %.0f by the last", r.Owed, r.OwedMax)
 	for i, at := range r.Seconds {
 		if i%4 == 0 {
-			s.Note(fmt.Sprintf("after_%ds", i), "half are %.1f s behind, the last %.1f; %d catching up, %d thin; %d state deltas; %.0f%% twice",
+			s.Note(fmt.Sprintf("after_%ds", i),
+				"half are %.1f s behind, the last %.1f; %d catching up, %d thin; %d state deltas; %.0f%% twice",
 				at.Half.Seconds(), at.Last.Seconds(), at.CatchingUp, at.Thin, at.Deltas, 100*at.Twice)
 		}
 	}

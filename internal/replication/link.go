@@ -240,7 +240,8 @@ func (l *link) hearEdits(decode func([]byte) ([][]byte, error), payload []byte) 
 	if applied.Edits, spooled = g.receiver.Spool(batches); !spooled && !refused {
 		var tally replica.Tally
 		tally, err = l.deliver(batches)
-		applied.Edits, applied.Duplicates, applied.Dropped = tally.Delivered+tally.Duplicates, tally.Duplicates, tally.Dropped > 0
+		applied.Edits, applied.Duplicates, applied.Dropped =
+			tally.Delivered+tally.Duplicates, tally.Duplicates, tally.Dropped > 0
 		if g.beat.count(tally.Delivered); catchingUp {
 			g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
 		}

@@ -27,6 +27,7 @@ type writer struct {
 	clocks         abridge.Abridger
 	forks          fork.Watch
 	lane           *stream.Lane
+	pacesOld       bool
 	toldOwes       bool
 	pace           *budget.Pace // nil unless it is sending one frame after another
 	toldSightings  map[causal.MemberID]stability.Sighting
@@ -97,13 +98,13 @@ func (l *link) write(ctx context.Context) error {
 	return nil
 }
 
-// giveWay is called between the frames of a link that is behind. A replay takes its turns with long calls. Other
-// edits take theirs with the links that bring them, since relaying fewer than come would help nobody.
-func (w *writer) giveWay(replay bool) {
-	if scheduler := w.g.Budget.Scheduler(); w.pace == nil && replay {
-		w.pace = new(scheduler.Copy())
+// giveWay is called between the frames of a link that is behind. Old edits take their turns with long calls, so that
+// many links which read files leave most of the core for delivery. Others take theirs with the links that bring them.
+func (w *writer) giveWay(old bool) {
+	if scheduler := w.g.Budget.Scheduler(); old && (w.pace == nil || !w.pacesOld) {
+		w.pace, w.pacesOld = new(scheduler.Copy()), true
 	} else if w.pace == nil {
-		w.pace = new(scheduler.Link())
+		w.pace, w.pacesOld = new(scheduler.Link()), false
 	}
 	w.pace.Yield()
 }

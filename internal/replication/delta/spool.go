@@ -116,12 +116,12 @@ func (r *Receiver) drain(s *spool, sender causal.MemberID) error {
 	}
 	pace, began, done := r.Budget.Scheduler().Link(), time.Now(), uint64(0)
 	logLimit, reader := r.Replica.Options().LogLimit, newSpoolReader(s, r.Replica)
-	for movedAt := began; ; pace.Yield() {
+	for ; ; pace.Yield() {
 		batches, more, err := reader.next(int(min(drainBytes, logLimit)))
 		if err != nil {
 			return err
 		} else if len(batches) == 0 && !more {
-			if len(reader.held) == 0 || r.spool.Load() == nil || time.Since(movedAt) > drainPatienceRounds*r.Round {
+			if len(reader.held) == 0 || r.spool.Load() == nil || time.Since(reader.releasedAt) > drainPatienceRounds*r.Round {
 				return nil
 			} else if !signal.Sleep(s.ctx, r.Round/10) {
 				return nil
@@ -133,8 +133,6 @@ func (r *Receiver) drain(s *spool, sender causal.MemberID) error {
 		tally, err := r.host.Deliver(batches)
 		if err != nil {
 			return err
-		} else if tally.Delivered > 0 {
-			movedAt = time.Now()
 		}
 		r.Counters.Spooled.Add(uint64(tally.Delivered))
 		if done += uint64(len(batches)); s.outlastsDelta(done, time.Since(began), logLimit) {

@@ -1,6 +1,8 @@
 package delta
 
 import (
+	"time"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
@@ -15,11 +17,14 @@ type spoolReader struct {
 	wanted    map[causal.Origin]bool
 	credit    protocol.Credit
 	held      map[causal.Origin]bool // for want of credit
+	// releasedAt is when one of those last went on, or there were none. Others that flow say nothing of them.
+	releasedAt time.Time
 }
 
 func newSpoolReader(s *spool, r *replica.Replica) *spoolReader {
 	reader := &spoolReader{
-		spool: s, replica: r, selection: s.log.Select(nil), wanted: map[causal.Origin]bool{}, held: map[causal.Origin]bool{},
+		spool: s, replica: r, selection: s.log.Select(nil), wanted: map[causal.Origin]bool{},
+		held: map[causal.Origin]bool{},
 	}
 	reader.credit.Obey(protocol.Limits{Room: uint64(r.ParkingRoom() / 4)})
 	reader.wantNew()
@@ -39,30 +44,37 @@ func (r *spoolReader) wantNew() (found bool) {
 
 // next returns about so many bytes of batches. With more set it should be called again, even if it has returned none.
 func (r *spoolReader) next(bytes int) (batches [][]byte, more bool, err error) {
-	if len(r.held) > 0 {
-		r.release()
+	if len(r.held) > 0 || r.credit.Full() {
+		r.review()
+	}
+	if len(r.held) == 0 {
+		r.releasedAt = time.Now()
 	}
 	entries, more, err := r.selection.Next(bytes)
 	for _, e := range entries {
 		batches = append(batches, e.Batch)
-		origin := e.First.Origin
-		if r.credit.Spend(e.First, e.Last().Counter, len(e.Batch)+protocol.BatchOverhead); !r.credit.Allows(origin) {
-			r.held[origin] = true
-			r.selection.Allow(origin, r.selection.Given(origin))
-		}
+		r.credit.Spend(e.First, e.Last().Counter, len(e.Batch)+protocol.BatchOverhead)
 	}
 	return batches, (len(r.held) > 0 || !more) && r.wantNew() || more, err
 }
 
-// release gives credit for what has been delivered.
-func (r *spoolReader) release() {
+// review gives credit for what has been delivered, and holds the origins that still have none.
+func (r *spoolReader) review() {
+	r.credit.Hear(&protocol.Receipt{Parked: r.replica.Parked().Dots()})
 	for origin, counter := range r.replica.Clock() {
 		r.credit.Acknowledge(causal.Dot{Origin: origin, Counter: counter})
 	}
 	for origin := range r.held {
 		if r.credit.Allows(origin) {
 			delete(r.held, origin)
+			r.releasedAt = time.Now()
 			r.selection.Allow(origin, wal.Endless)
+		}
+	}
+	for origin := range r.credit.Owing {
+		if !r.held[origin] && !r.credit.Allows(origin) {
+			r.held[origin] = true
+			r.selection.Allow(origin, r.selection.Given(origin))
 		}
 	}
 }

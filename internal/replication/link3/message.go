@@ -112,10 +112,12 @@ func parseMessage(payload []byte, clocks *abridge.Abridger) (m message, err erro
 	})
 	m.Reports, m.gap = protocol.ReadReports(r, clocks), r.Bool()
 	m.Interests = codec.ReadList(r, 5, func(r *codec.Reader) protocol.Interest {
-		return protocol.Interest{Member: causal.ReadMember(r), Edits: r.Bool(), Reports: r.Bool(), Has: stability.ReadStamp(r)}
+		return protocol.Interest{Member: causal.ReadMember(r), Edits: r.Bool(), Reports: r.Bool(),
+			Has: stability.ReadStamp(r)}
 	})
 	if m.From = clocks.Read(r); r.Bool() {
-		if m.subscribe = (&subscription{r.Uint(), causal.ReadClock(r), causal.ReadClock(r), r.Bool()}); m.subscribe.id == 0 {
+		m.subscribe = &subscription{r.Uint(), causal.ReadClock(r), causal.ReadClock(r), r.Bool()}
+		if m.subscribe.id == 0 {
 			r.Fail()
 		}
 	}

@@ -61,7 +61,8 @@ func (s *server) start(ctx context.Context, sub *subscription, out *protocol.Out
 	// An endless one feeds a spool, and a state delta is always allowed (R11).
 	trimmedPast := len(s.Replica.Origins().With(sub.from).Lacking(s.Replica.Watermark())) > 0
 	refused := !sub.endless() && (out.Paused || trimmedPast)
-	before, r := s.current, &replay{Options: s.Options, subscription: sub, ended: make(chan struct{}), granted: signal.NewNudge()}
+	before, r := s.current, &replay{Options: s.Options, subscription: sub, ended: make(chan struct{}),
+		granted: signal.NewNudge()}
 	ctx, r.cancel = context.WithCancel(ctx)
 	s.current = r
 	s.running.Go(func() {
@@ -72,7 +73,8 @@ func (s *server) start(ctx context.Context, sub *subscription, out *protocol.Out
 			<-before.ended
 		}
 		refused = refused || r.serve(ctx) != nil && ctx.Err() == nil
-		_ = s.Send(wire.KindEnd, codec.AppendUint(nil, sub.id), codec.AppendBool(nil, refused)) // the writer sees an error too
+		// The writer sees an error too.
+		_ = s.Send(wire.KindEnd, codec.AppendUint(nil, sub.id), codec.AppendBool(nil, refused))
 	})
 }
 

@@ -89,7 +89,8 @@ type Translator struct {
 
 // NewTranslator returns a new link's.
 func NewTranslator(opts Options) *Translator {
-	return &Translator{Options: opts, server: server{Options: opts}, peer: causal.Clock{}, interests: map[causal.MemberID]protocol.Interest{}}
+	return &Translator{Options: opts, server: server{Options: opts}, peer: causal.Clock{},
+		interests: map[causal.MemberID]protocol.Interest{}}
 }
 
 // Close waits until nothing more is sent. The connection must have been closed.

@@ -38,7 +38,8 @@ func (c *Core) CaughtUpAt(now time.Time, age time.Duration) (at time.Time, recen
 	if c.absence != nil && !c.lacksMissed() && !c.lacksReported(now) {
 		c.absence = nil
 	}
-	return at, c.absence == nil && c.Phase() == Live && !c.behind() && !c.CatchingUp() && !c.repair.delta.running && now.Sub(at) <= age
+	return at, c.absence == nil && c.Phase() == Live && !c.behind() && !c.CatchingUp() && !c.repair.delta.running &&
+		now.Sub(at) <= age
 }
 
 // SurelyInTouchAt returns a time, no later than one that CaughtUpAt gave, before which no cut from the majority can have begun.

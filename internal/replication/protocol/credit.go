@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -11,13 +12,13 @@ import (
 // A subscriber divides its parking among its links, and tells each its Room. It acknowledges edits once they are
 // delivered, so a sender's unacknowledged edits are those on their way and those that are parked (R3).
 //
-// The origins of a link share its room, and each stops at a multiple of what is still free. So one origin can use most
-// of it, and origins that are parked always leave some for the others. Each may always have a small reserve, and one batch
-// at least, since it may be what all the rest wait for. Dependencies form no cycle, so credit cannot deadlock, as it could if whole links stopped.
+// A link's origins are read in one pass over the log, so they must stop and go on together: each that drifted apart
+// would need a pass of its own. So the whole link stops while half of its room is on the way, which cannot deadlock,
+// since the subscriber always reads. Once the room is full, all the origins that are parked stop, until a quarter is
+// free. The others may then each have a small reserve, since one of them may be what all the rest wait for.
+// Dependencies form no cycle, so some origin can always go on.
 
 const (
-	// freeMultiple lets a lone origin use four fifths of the room.
-	freeMultiple = 4
 	// reserves is how many origins' reserves make a room, unless more than that have edits unacknowledged.
 	reserves = 16
 	// acksPerRoom is how often a subscriber acknowledges while a room's worth of edits comes.
@@ -30,7 +31,11 @@ const (
 type Credit struct {
 	room, used int64
 	accounts   causal.Table[account]
-	open       int64 // the accounts that have a cost
+	// taken is how much of costs the subscriber has read, and parked has the origins that were waiting there then.
+	taken  uint64
+	parked map[causal.Origin]bool
+	full   bool
+	open   int64 // the accounts that have a cost
 	// edits and costs are of all that has been sent.
 	edits, costs uint64
 
@@ -50,10 +55,9 @@ func (c *Credit) Obey(l Limits) { c.room, c.pace = int64(l.Room), l.Pace }
 
 // Spend notes that an origin's edits have been sent, from first to last.
 func (c *Credit) Spend(first causal.Dot, last uint64, cost int) {
-	if c.room == 0 {
+	if c.edits, c.costs = c.edits+last+1-first.Counter, c.costs+uint64(cost); c.room == 0 {
 		return
 	}
-	c.edits, c.costs = c.edits+last+1-first.Counter, c.costs+uint64(cost)
 	a := c.accounts.At(first.Origin)
 	if a.cost == 0 {
 		a.acked, c.open = first.Counter-1, c.open+1
@@ -67,7 +71,8 @@ func (c *Credit) Inherit(delivered causal.Dot, received uint64) {
 	if received > delivered.Counter && c.room > 0 {
 		each := max(2*BatchOverhead, c.costs/max(1, c.edits))
 		cost := int64(min(received-delivered.Counter, uint64(c.room)/each+1) * each)
-		*c.accounts.At(delivered.Origin), c.used, c.open = account{delivered.Counter, received, cost}, c.used+cost, c.open+1
+		*c.accounts.At(delivered.Origin), c.used, c.open =
+			account{delivered.Counter, received, cost}, c.used+cost, c.open+1
 	}
 }
 
@@ -96,13 +101,42 @@ func (c *Credit) Forget(chosen func(causal.MemberID) bool) {
 	c.accounts, c.open = kept, open
 }
 
+// Hear takes in a receipt.
+func (c *Credit) Hear(r *Receipt) {
+	c.taken, c.parked = r.Taken, make(map[causal.Origin]bool, len(r.Parked))
+	for _, d := range r.Parked {
+		c.parked[d.Origin] = true
+	}
+}
+
+// Stalled reports whether the whole link must wait until the subscriber has read more.
+func (c *Credit) Stalled() bool {
+	const windowMin = 64 << 10 // with less on its way, a thin line would show no queue
+	return c.room > 0 && c.costs > c.taken+uint64(max(c.room/2, min(c.room, windowMin)))
+}
+
+// Full reports whether the room is used up, so that some origins may have to wait.
+func (c *Credit) Full() bool {
+	c.full = c.room > 0 && (c.used >= c.room || c.full && c.used > c.room*3/4)
+	return c.full
+}
+
 // Allows reports whether there is room for an origin's next batch.
 func (c *Credit) Allows(origin causal.Origin) bool {
-	if c.room == 0 || c.used < c.room/2 {
+	if !c.Full() {
 		return true
 	}
 	cost := c.accounts.Get(origin).cost
-	return cost <= max(c.room/max(reserves, c.open), freeMultiple*(c.room-c.used))
+	return cost == 0 || !c.parked[origin] && cost <= c.room/max(reserves, c.open)
+}
+
+// Owing yields the origins that have edits unacknowledged.
+func (c *Credit) Owing(yield func(causal.Origin) bool) {
+	for origin, a := range c.accounts.All {
+		if a.cost > 0 && !yield(origin) {
+			return
+		}
+	}
 }
 
 // Replayed notes that so many edits of a replay have been sent, and returns when the next may be.
@@ -139,29 +173,37 @@ func (c *Core) room() uint64 {
 
 // acks is what a subscriber has acknowledged on one link.
 type acks struct {
-	told causal.Clock
-	cost uint64 // of the batches that have come since
-	due  bool
+	told        causal.Clock
+	cost, taken uint64 // of all the batches that have come, and of those that have been told of
+	parked      []causal.Dot
+	due         bool
 }
 
-// noteApplied makes acknowledgements due. Any frame may free parked edits, and so the room of any link that waits for it.
-// And a source that a hedge has overtaken must soon know how far this member has got, or it would send it all again.
+// noteApplied makes acknowledgements due. Any frame may free parked edits, and so the room of any link that waits for
+// it. And a source that a hedge has overtaken must soon know how far this member has got, or it would send it all
+// again.
 func (c *Core) noteApplied(from *link, cost int) {
 	from.acks.cost += uint64(cost)
 	for _, l := range c.links {
-		if l.owes || l.overtaken || l == from && l.acks.cost >= c.room()/acksPerRoom {
+		if l.owes || l.overtaken || l == from && l.acks.cost-l.acks.taken >= c.room()/acksPerRoom {
 			l.acks.due, l.woken = true, true
 		}
 	}
 }
 
-// takeAcks tells the peer what has been delivered of the members that it sends.
+// takeAcks tells the peer what has been read, and what has been delivered or parked of the members that it sends.
 func (c *Core) takeAcks(l *link, m *Message) {
-	if !l.acks.due || c.repair.spooling() {
+	a := &l.acks
+	if !a.due || c.repair.spooling() {
 		return
 	}
-	clock := c.Replica.ClockOf(func(member causal.MemberID) bool { return l.subscribed[member].edits })
-	m.Delivered, l.acks = clock.Beyond(l.acks.told).Dots(), acks{told: clock}
+	sends := func(member causal.MemberID) bool { return l.subscribed[member].edits }
+	parked, clock := c.Replica.Parked().Of(sends).Dots(), c.Replica.ClockOf(sends)
+	same := slices.EqualFunc(parked, a.parked, func(a, b causal.Dot) bool { return a.Origin == b.Origin })
+	if m.Delivered = clock.Beyond(a.told).Dots(); a.cost > a.taken || !same {
+		m.Receipt = &Receipt{a.cost, parked}
+	}
+	a.told, a.taken, a.parked, a.due = clock, a.cost, parked, false
 }
 
 // hearAcks keeps a peer's acknowledgements for the link's writer. It reports false if they name too many origins.

@@ -28,7 +28,7 @@ func TestCreditBoundsWhatIsUnacknowledgedAndNeverStopsAnOriginThatHasNone(t *tes
 				sent[i], unacked[i] = sent[i]+1, append(unacked[i], cost)
 				credit.Spend(causal.Dot{Origin: origin, Counter: sent[i]}, sent[i], cost)
 			}
-			if all := len(slices.Concat(unacked[:]...)) * cost; all > 2*room {
+			if all := len(slices.Concat(unacked[:]...)) * cost; all > 2*room+origins*costMax {
 				t.Fatalf("%d bytes are unacknowledged", all)
 			}
 			if i%2 == 0 {
@@ -80,5 +80,32 @@ func TestTheOriginThatAllOthersWaitForStillHasItsReserve(t *testing.T) {
 	}
 	if sent < room/cost/(2*reserves) {
 		t.Errorf("it may send %d edits in a round trip", sent)
+	}
+}
+
+// Origins that stopped at different places would each need their own pass over the log.
+func TestALinksOriginsStopAndGoOnTogether(t *testing.T) {
+	const room, cost = 1 << 20, 1 << 10
+	var credit Credit
+	credit.Obey(Limits{Room: room})
+	busy, quiet := causal.Dot{Origin: originsEdits}, causal.Dot{Origin: causal.NewOrigin(2, 1), Counter: 1}
+	credit.Spend(quiet, 1, cost)
+	sendUntilStalled := func() {
+		for ; !credit.Stalled(); credit.Spend(busy, busy.Counter, cost) {
+			busy.Counter++
+		}
+	}
+	if sendUntilStalled(); !credit.Allows(busy.Origin) || !credit.Allows(quiet.Origin) {
+		t.Fatal("an origin is held for what is only on its way")
+	}
+	credit.Hear(&Receipt{Taken: credit.costs})
+	sendUntilStalled()
+	credit.Hear(&Receipt{Taken: credit.costs, Parked: []causal.Dot{busy, quiet}})
+	if credit.Stalled() || credit.Allows(busy.Origin) || credit.Allows(quiet.Origin) {
+		t.Fatal("the room is full of parked edits, and one of their origins goes on")
+	}
+	busy.Counter /= 2
+	if credit.Acknowledge(busy); !credit.Allows(busy.Origin) || !credit.Allows(quiet.Origin) {
+		t.Error("half of the room is free, and an origin is still held")
 	}
 }

@@ -67,8 +67,9 @@ func (d *dialer) look() {
 	}
 }
 
-// routesWithheld reports whether several peers are taking state deltas, and so relay nothing for now. The lack of a route then
-// does not show that a member is cut off. If a whole cluster is doing so, each member would otherwise link to every other.
+// routesWithheld reports whether several peers are taking state deltas, and so relay nothing for now. The lack of a
+// route then does not show that a member is cut off. If a whole cluster is doing so, each member would otherwise link
+// to every other.
 func (d *dialer) routesWithheld() bool {
 	withholding := 0
 	for _, l := range d.c.links {

@@ -165,10 +165,13 @@ type Outbound struct {
 	// longer wants. Delivered is what it has acknowledged since.
 	Cursors   map[causal.MemberID]causal.Clock
 	Delivered causal.Clock
+	Receipt   *Receipt // its latest, if that is new
 	Limits    Limits
-	// Old is this member's clock of a round or two ago, and must not be changed. A cursor that begins before that is a replay.
+	// Old is this member's clock of a round or two ago, and must not be changed. A cursor that begins before that is a
+	// replay.
 	Old causal.Clock
-	// Survey, unless it is nil, is the peer's first clock. The peer is told of every origin in which the log falls short of that.
+	// Survey, unless it is nil, is the peer's first clock. The peer is told of every origin in which the log falls
+	// short of that.
 	Survey causal.Clock
 	// Paused says that the link must carry no edits.
 	Paused bool

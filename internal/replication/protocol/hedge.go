@@ -28,7 +28,8 @@ type hedges struct {
 	tickedAt, countedAt time.Time
 	watching            bool // some link is steady
 
-	// allowance is how many more edits may come twice. It grows with those that come once, so hedges have a fixed share.
+	// allowance is how many more edits may come twice. It grows with those that come once, so hedges have a fixed
+	// share.
 	allowance float64
 }
 
@@ -57,7 +58,8 @@ func (h *hedges) tick(blocked []Blocked) {
 	}
 	h.withdraw()
 	silentMax := max(2, len(c.links)/3) // with more, the trouble is here
-	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.outlet.thin() || c.behind() || h.allowance < 0 {
+	if len(silent) > silentMax || c.load.patient() || c.load.full() || c.outlet.thin() || c.behind() ||
+		h.allowance < 0 {
 		h.awaited = nil
 		return
 	}

@@ -174,7 +174,8 @@ func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 
 func TestALinkLingersLongestForALivePeerWhoseEditsQueueForItsCore(t *testing.T) {
 	r := newRig(t)
-	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Thin: true}, {Load: Saturated, Behind: true}, {Load: Saturated - 1}} {
+	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Thin: true}, {Load: Saturated, Behind: true},
+		{Load: Saturated - 1}} {
 		peer := causal.MemberID(2 + i)
 		r.connect(peer, s, nil)
 		if linger := r.Take(r.at, peer).Linger; linger > r.LingerSaturated || (linger > r.LingerMax) != (i == 0) {

@@ -155,6 +155,9 @@ func (c *Core) receive(l *link, m *Message) {
 	if s := c.standing; l.owes && s.joining && !s.lagging && c.delivers() { // what it missed is more than comes at once
 		c.lagBehind(l)
 	}
+	if m.Receipt != nil {
+		l.owed.Receipt, l.woken = m.Receipt, true
+	}
 	c.release(l, m.Ended)
 	c.moves.hearShort(l, m.Short)
 }
@@ -191,8 +194,8 @@ func (l *link) slow(now time.Time) bool { return now.Before(l.slowUntil) }
 // Only a peer that cannot deliver is no relay at all.
 func (c *Core) priceLink(l *link) {
 	var cost Cost
-	// The line from the sender of a state delta is full of that.
-	if l.quiet || l.peer == c.repair.delta.sender || l.slow(c.now) && !l.status.Thin && !c.outlet.thin() { // no link of a thin line is faster
+	// The line from the sender of a state delta is full of that. No link of a thin line is faster than another.
+	if l.quiet || l.peer == c.repair.delta.sender || l.slow(c.now) && !l.status.Thin && !c.outlet.thin() {
 		cost.Link = c.Detour
 	}
 	if l.status.Spare && c.now.Sub(l.sparedAt) < c.SpareWait {

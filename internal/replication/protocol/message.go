@@ -37,11 +37,13 @@ type Message struct {
 	From      []causal.Dot
 	// Delivered acknowledges edits of the members that it subscribes to, and so frees their room.
 	Delivered []causal.Dot
+	Receipt   *Receipt
 	// Ended answers the peer's Interests: no more edits of these members will follow.
 	Ended []causal.MemberID
 
 	// The link's writer fills in the rest. Owes says that edits are waiting for credit or for the line,
-	// and Short names origins whose next edits the sender has had, and its log lacks. Each dot is the last that it lacks.
+	// and Short names origins whose next edits the sender has had, and its log lacks. Each dot is the last that it
+	// lacks.
 	Owes  bool
 	Short []causal.Dot
 }
@@ -63,6 +65,12 @@ type Status struct {
 	Serving uint8
 	// DeltaFrom is the sender of its incoming delta, if that is known.
 	DeltaFrom causal.MemberID
+}
+
+// A Receipt says how far a subscriber has read a link.
+type Receipt struct {
+	Taken  uint64       // the cost of all the batches so far
+	Parked []causal.Dot // the last edits of the link's origins that wait for others (R3)
 }
 
 // Limits are what a subscriber allows one link. Zero is no limit.
@@ -95,12 +103,14 @@ type Interest struct {
 }
 
 func (m *Message) empty() bool {
-	return m.Summary == nil && len(m.Distances)+len(m.Interests)+len(m.Reports)+len(m.Delivered)+len(m.Ended) == 0
+	return m.Summary == nil && m.Receipt == nil &&
+		len(m.Distances)+len(m.Interests)+len(m.Reports)+len(m.Delivered)+len(m.Ended) == 0
 }
 
 // flags returns the fields that travel as one bit each.
 func (m *Message) flags() []*bool {
-	return []*bool{&m.Ready, &m.Busy, &m.Thin, &m.Spare, &m.Starved, &m.Owes, &m.Behind, &m.Spooling, &m.Queued, &m.NoReplay}
+	return []*bool{&m.Ready, &m.Busy, &m.Thin, &m.Spare, &m.Starved, &m.Owes, &m.Behind, &m.Spooling, &m.Queued,
+		&m.NoReplay}
 }
 
 // Append appends m's encoding to b. Each direction of a link has its own Abridger.
@@ -127,6 +137,9 @@ func (m *Message) Append(b []byte, clocks *abridge.Abridger) []byte {
 	})
 	b = clocks.Append(clocks.Append(clocks.Append(b, m.From), m.Delivered), m.Short)
 	b = codec.AppendList(b, m.Ended, func(id causal.MemberID, b []byte) []byte { return codec.AppendUint(b, id) })
+	if b = codec.AppendBool(b, m.Receipt != nil); m.Receipt != nil {
+		b = clocks.Append(codec.AppendUint(b, m.Receipt.Taken), m.Receipt.Parked)
+	}
 	return codec.AppendUint(codec.AppendUint(b, m.Room), m.Pace)
 }
 
@@ -155,6 +168,9 @@ func ParseMessage(payload []byte, clocks *abridge.Abridger) (m Message, err erro
 	})
 	m.From, m.Delivered, m.Short = clocks.Read(r), clocks.Read(r), clocks.Read(r)
 	m.Ended = codec.ReadList(r, 1, readAuthor)
+	if r.Bool() {
+		m.Receipt = &Receipt{min(r.Uint(), 1<<62), clocks.Read(r)}
+	}
 	m.Room, m.Pace = min(r.Uint(), 1<<40), min(r.Uint(), 1<<40)
 	return m, r.Done()
 }

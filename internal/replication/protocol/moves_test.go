@@ -55,11 +55,13 @@ func TestAMemberThatIsFarBehindTakesEachMembersEditsByItsRouteAndGoesOnRelaying(
 	r := returned(t, gap)
 	for member := causal.MemberID(2); member <= rigMembers; member++ {
 		if route, _ := r.Route(member); r.sourceOf(member) != route.Via {
-			t.Errorf("it takes the edits of %d from %d, and their route is by %d", member, r.sourceOf(member), route.Via)
+			t.Errorf("it takes the edits of %d from %d, and their route is by %d", member, r.sourceOf(member),
+				route.Via)
 		}
 	}
 	r.hear(2, Message{Interests: []Interest{{Member: 3, Edits: true}}})
-	if out := r.log[len(r.log)-1].(Outbound); out.Paused || out.Cursors[3] == nil || !r.told[2].Behind || !r.CatchingUp() {
+	if out := r.log[len(r.log)-1].(Outbound); out.Paused || out.Cursors[3] == nil || !r.told[2].Behind ||
+		!r.CatchingUp() {
 		t.Errorf("it serves a subscriber with %+v", out)
 	}
 	r.clock = gap.Clone()
@@ -152,7 +154,8 @@ func TestAStateDeltaIsAskedForOnlyOnceEveryLogThatIsAheadHasFallenShort(t *testi
 		return slices.Contains(ready.Dial, origin)
 	})
 	if len(tried) != len(r.links) || !called || len(r.deltas) > 0 {
-		t.Errorf("it tried the logs of %v, called the author: %t, and began %v", slices.Sorted(maps.Keys(tried)), called, r.deltas)
+		t.Errorf("it tried the logs of %v, called the author: %t, and began %v", slices.Sorted(maps.Keys(tried)),
+			called, r.deltas)
 	}
 	if r.pass(time.Duration(r.LagRounds+1) * r.Round); len(r.deltas) != 1 {
 		t.Errorf("the author cannot be called, and it has begun %v", r.deltas)
@@ -184,7 +187,8 @@ func TestAMemberLeavesASourceWithAQueueOnlyOnceThatHasSentItsLast(t *testing.T) 
 		t.Fatalf("it asks %d for edits that may be on their way", r.sourceOf(origin))
 	}
 	r.clock[originsEdits] = 70
-	if r.hear(near, Message{Ended: []causal.MemberID{origin}}); r.sourceOf(origin) != far || !slices.Equal(r.told[far].From, r.clock.Dots()) {
+	if r.hear(near, Message{Ended: []causal.MemberID{origin}}); r.sourceOf(origin) != far ||
+		!slices.Equal(r.told[far].From, r.clock.Dots()) {
 		t.Errorf("it asks %d for what follows %v", r.sourceOf(origin), r.told[far].From)
 	}
 }
@@ -215,7 +219,8 @@ func TestASpoolIsFedByTheSameCursorsWhichMoveIfALogFallsShort(t *testing.T) {
 	r.step(Spooling{Sender: 4, Clock: spooled.Clone})
 	fedBy := func(peer causal.MemberID) {
 		t.Helper()
-		if told := r.told[peer]; r.sourceOf(origin) != peer || !told.Spooling || !slices.Equal(told.From, spooled.Dots()) {
+		if told := r.told[peer]; r.sourceOf(origin) != peer || !told.Spooling ||
+			!slices.Equal(told.From, spooled.Dots()) {
 			t.Fatalf("it takes the edits from %d, and has told %d %+v", r.sourceOf(origin), peer, told)
 		}
 	}
@@ -232,7 +237,8 @@ func TestASpoolIsFedByTheSameCursorsWhichMoveIfALogFallsShort(t *testing.T) {
 func TestTheSpoolIsFedByAnotherPeerThanTheSender(t *testing.T) {
 	r := relayed(t)
 	r.step(DeltaBegan{})
-	if r.step(Spooling{Sender: near, Clock: r.clock.Clone}); r.sourceOf(origin) != far || r.told[far].Limits != (Limits{}) {
+	if r.step(Spooling{Sender: near, Clock: r.clock.Clone}); r.sourceOf(origin) != far ||
+		r.told[far].Limits != (Limits{}) {
 		t.Errorf("it takes the edits from %d, within %+v", r.sourceOf(origin), r.told[far].Limits)
 	}
 }
@@ -250,6 +256,33 @@ func TestAnOriginThatIsFarBehindStaysAtItsSourceWhenItsRouteChanges(t *testing.T
 	r.clock[originsEdits] = 500
 	if r.pass(r.Round); r.sourceOf(origin) != far {
 		t.Errorf("once it has caught up, it takes the edits from %d", r.sourceOf(origin))
+	}
+}
+
+func TestAnOriginDoesNotStayAtASourceWhoseLinkHasBecomeSlow(t *testing.T) {
+	r := relayed(t)
+	r.ahead(near, 500)
+	r.ahead(far, 500)
+	for round := range 6 {
+		if r.clock[originsEdits] += 10; round >= 3 {
+			delete(r.peers, near)
+			r.step(Received{near, Message{SentAt: r.at.Sub(r.link(near).opened) - 2*r.SlowAfter}})
+		}
+		r.pass(r.Round)
+	}
+	if r.sourceOf(origin) != far {
+		t.Errorf("it takes the edits from %d", r.sourceOf(origin))
+	}
+}
+
+func TestALogThatFellShortIsAskedAgainOnceAStateDeltaHasFailed(t *testing.T) {
+	r := newRig(t)
+	r.connect(2, Status{}, causal.Clock{causal.NewOrigin(2, 1): 50})
+	r.fallShort(2)
+	placed := r.placed[2]
+	r.step(DeltaEnded{Sender: 2, Failed: true, Speed: math.Inf(1)})
+	if r.pass(3 * r.Round); r.placed[2] == placed {
+		t.Error("its cursor stays where it stopped")
 	}
 }
 
@@ -320,7 +353,8 @@ func TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt(t *testing.T) {
 	for round := range 2 * r.PatientRounds {
 		r.at = r.at.Add(r.Round)
 		for peer := causal.MemberID(3); peer <= 5; peer++ { // their messages queue for longer and longer
-			r.step(Received{peer, Message{SentAt: r.at.Sub(r.link(peer).opened) - min(time.Duration(round)*r.Round/2, 2*r.Round)}})
+			r.step(Received{peer, Message{SentAt: r.at.Sub(r.link(peer).opened) - min(time.Duration(round)*r.Round/2,
+				2*r.Round)}})
 		}
 		silence := func(peer causal.MemberID) time.Duration {
 			return map[causal.MemberID]time.Duration{2: time.Duration(round%5) * r.Round}[peer]
@@ -328,7 +362,8 @@ func TestAMemberWhoseLineIsFullOfALargeFrameAsksNobodyElseForIt(t *testing.T) {
 		r.step(Tick{Silence: silence, Crawling: []causal.MemberID{2}})
 		r.step(Round{Round: stability.Round{Clock: r.clock.Clone()}, Spare: 1})
 		if r.sourceOf(2) != 2 || r.placed[2] != 1 || r.link(2).quiet {
-			t.Fatalf("in round %d it has asked %d, and takes the link for quiet: %t", round, r.sourceOf(2), r.link(2).quiet)
+			t.Fatalf("in round %d it has asked %d, and takes the link for quiet: %t", round, r.sourceOf(2),
+				r.link(2).quiet)
 		}
 	}
 	if r.pass(10 * r.Round); r.sourceOf(2) == 2 {

@@ -8,7 +8,8 @@ import (
 	"depotledger.example/depot/internal/replication/stability"
 )
 
-// Each member gets half of what its three peers send. Only bytes that queue while its readers wait show that its line is to blame.
+// Each member gets half of what its three peers send. Only bytes that queue while its readers wait show that its line
+// is to blame.
 func TestOnlyAMemberWhoseBytesQueueOnTheWayTakesItsLineForThin(t *testing.T) {
 	const looks, editsEachLook, editBytes = 40 * looksPerRound, 250, 100
 	for name, c := range map[string]struct {

@@ -66,8 +66,9 @@ func (c *Core) review() {
 	}
 	c.outlet.review()
 	s := Status{
-		Phase: c.Phase(), Behind: c.behind(), Spooling: c.repair.spooling(), Ready: c.nodeState.Ready, Busy: c.round.busy,
-		Thin: c.outlet.thin(), Load: c.load.score, Serving: uint8(min(c.round.sending, math.MaxUint8)), DeltaFrom: c.repair.delta.sender,
+		Phase: c.Phase(), Behind: c.behind(), Spooling: c.repair.spooling(), DeltaFrom: c.repair.delta.sender,
+		Ready: c.nodeState.Ready, Busy: c.round.busy, Thin: c.outlet.thin(),
+		Load: c.load.score, Serving: uint8(min(c.round.sending, math.MaxUint8)),
 	}
 	s.NoReplay = len(c.repair.long) > 0 && (!s.Spooling || c.repair.delta.anotherFollows)
 	if s.Spooling != c.status.Spooling || s.Phase == Live && c.status.Phase != Live && !s.Spooling {

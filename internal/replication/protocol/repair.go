@@ -109,7 +109,9 @@ func (r *repair) start(clock causal.Clock) {
 	if !slices.ContainsFunc(c.links, func(l *link) bool { return c.serves(l) && isLong(l) }) {
 		r.long = causal.Clock{}
 	}
-	all := r.sources(clock, func(l *link) bool { return c.nodeState.Refused || helps(l, r.stranded, clock) || isLong(l) })
+	all := r.sources(clock, func(l *link) bool {
+		return c.nodeState.Refused || helps(l, r.stranded, clock) || isLong(l)
+	})
 	if len(all) == 0 && !c.nodeState.Refused {
 		r.stranded = causal.Clock{} // if more is needed, the next round says so again
 		for _, l := range c.links {
@@ -169,7 +171,9 @@ func (r *repair) stepDelta(event Event) {
 			c.priceLink(l)
 		}
 		has := c.received()
-		r.delta.anotherFollows = slices.ContainsFunc(c.links, func(l *link) bool { return r.overflows(l, has.Lacks(l.ahead)) })
+		r.delta.anotherFollows = slices.ContainsFunc(c.links, func(l *link) bool {
+			return r.overflows(l, has.Lacks(l.ahead))
+		})
 	case DeltaInstalled:
 		if c.Tracker.Hurry(); e.Full {
 			c.Tracker.Resynced(e.Wall)
@@ -193,6 +197,7 @@ func (r *repair) deltaEnded(e DeltaEnded) {
 		r.recordOf(e.Sender).slowness = 1 / e.Speed
 		if r.fail(e.Sender, e.Busy); !e.Busy {
 			r.recordOf(e.Sender).deltasFailed++
+			c.moves.retryLogs()
 		}
 	}
 	if e.Withheld || e.NoGoodCopy {

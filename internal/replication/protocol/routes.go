@@ -15,8 +15,8 @@ const Unreachable = 32
 // Neither that nor a relay's trouble takes a route beyond pricedHopsMax, so that they put no member out of reach.
 const narrowHops, pricedHopsMax = 5, Unreachable / 2
 
-// shortHops is added by a neighbour whose log lacks a member's next edits. The member's own log keeps them longest, so the
-// routes then lead back to it through members that lack them too, and that log them afresh.
+// shortHops is added by a neighbour whose log lacks a member's next edits. The member's own log keeps them longest, so
+// the routes then lead back to it through members that lack them too, and that log them afresh.
 const shortHops = 8
 
 // A Cost makes the routes by a link look longer than they are offered.

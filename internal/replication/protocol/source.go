@@ -112,15 +112,12 @@ func (r *repair) fail(peer causal.MemberID, busy bool) {
 }
 
 // doWithout goes on without a peer's edits, which it withholds while it may yet repair its holes. Each
-// request for them interrupts delivery, so those grow rarer. The logs are tried again, since one may have been repaired.
+// request for them interrupts delivery, so those grow rarer.
 func (r *repair) doWithout(peer causal.MemberID) {
 	const refusalsPerRound, restRoundsMax = 8, 16
 	c, record := r.c, r.recordOf(peer)
 	record.withheld = min(record.withheld+1, refusalsPerRound*restRoundsMax)
 	record.restUntil = record.restUntil.Add(c.Round * time.Duration(record.withheld) / refusalsPerRound)
-	for _, l := range c.links {
-		c.moves.setShort(l, causal.Clock{}, nil)
-	}
 }
 
 // anyWithheld reports whether some peer has refused a state delta for its holes.

@@ -145,8 +145,9 @@ func (c *Core) receivedOf(chosen func(causal.MemberID) bool) causal.Clock {
 	return has
 }
 
-// stampToPass returns what a member's next report must follow: its latest, unless a subscriber holds one that the author must overtake.
-// That was made on a lost disk by a wrong clock, and the subscriber hears nothing until word of it has reached the author.
+// stampToPass returns what a member's next report must follow: its latest, unless a subscriber holds one that the
+// author must overtake. That was made on a lost disk by a wrong clock, and the subscriber hears nothing until word of
+// it has reached the author.
 func (c *Core) stampToPass(member causal.MemberID) stability.Stamp {
 	stamp := c.Tracker.Stamp(member)
 	for _, l := range c.links {

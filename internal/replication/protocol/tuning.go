@@ -85,8 +85,8 @@ type Tuning struct {
 	// queue, or for Patience after edits have queued here or around, and PatientRounds if it may be in that queue.
 	LagRounds, PatientRounds int
 	Patience                 time.Duration
-	// A gap of WideEdits at a link's start is an outage's. It comes as a state delta if it is also more than the store's
-	// records and DeltaEdits.
+	// A gap of WideEdits at a link's start is an outage's. It comes as a state delta if it is also more than the
+	// store's records and DeltaEdits.
 	WideEdits, DeltaEdits uint64
 	// A gap of over ReplayEditsMax also comes as a state delta. A member flushes its store each time
 	// that edits fill its log, and a state delta bypasses the log. See FitLog.
@@ -118,10 +118,10 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
 		HedgeShare: 0.02, HedgeBurst: 12_000,
 
-		Room: 32 << 20, RoomMin: 32 << 10,
+		Room: 32 << 20, RoomMin: 64 << 10,
 
-		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms, Stall: 3 * round,
-		Calm: 10 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
+		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
+		Stall: 3 * round, Calm: 10 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
 
 		QueuedAfter: max(round*7/10, 500*ms), ThinFor: 300 * round, ThinRate: 4 << 20, SpareWait: 2 * round, SpareHops: 6,
 		Span: 10 * round,
@@ -139,7 +139,8 @@ func (t *Tuning) FitLog(limit int64) {
 	t.ReplayEditsMax = uint64(limit / editBytes * fills)
 }
 
-// FitParking gives the links half of the bytes that this member has for parked edits. The origins' reserves may take the rest.
+// FitParking gives the links half of the bytes that this member has for parked edits. The origins' reserves may take
+// the rest.
 func (t *Tuning) FitParking(bytes int64) { t.Room = min(t.Room, uint64(bytes/2)) }
 
 // FixLinger sets the linger whatever the load. A link sends nothing while it lingers, so the linger is held to a busy link's

@@ -81,12 +81,15 @@ func (l *Lane) Obey(out *protocol.Outbound) {
 	} else {
 		l.place(out.Cursors)
 	}
+	if out.Receipt != nil {
+		l.credit.Hear(out.Receipt)
+	}
 	for origin, counter := range out.Delivered {
 		delivered := causal.Dot{Origin: origin, Counter: counter}
 		if received, placed := out.Cursors[origin.Member()][origin]; !placed {
 			l.credit.Acknowledge(delivered)
-		} else if l.credit.Inherit(delivered, received); !l.credit.Allows(origin) {
-			l.hold(origin)
+		} else {
+			l.credit.Inherit(delivered, received)
 		}
 		if l.members[origin.Member()] && counter > l.selection.Given(origin) { // they have come another way
 			l.selection.Want(origin, counter, wal.Endless)
@@ -188,10 +191,11 @@ func (l *Lane) takeShort() []causal.Dot {
 type Progress struct {
 	// Moved says that the log has had new entries, and More that others may follow at once.
 	Moved, More bool
-	// Replayed says that the frame has edits of a replay, which may go on at ResumesAt if that is not zero.
+	// Replayed says that the frame has edits of a replay or of the log's files. A replay may go on at ResumesAt if that is not zero.
 	Replayed  bool
 	ResumesAt time.Time
-	// AwaitsSync says that there are edits to send once the log is synced, and AwaitsTurn once other links have sent theirs.
+	// AwaitsSync says that there are edits to send once the log is synced, and AwaitsTurn once other links have sent
+	// theirs.
 	AwaitsSync, AwaitsTurn bool
 	// Owes and Short are for the peer, as in protocol.Message.
 	Owes  bool
@@ -215,25 +219,30 @@ func (l *Lane) Next(frame []byte) (_ []byte, p Progress) {
 	}
 	cut, before, hadUnsent := l.cut(), l.selection.Passed(), len(l.unsent) > 0
 	l.release()
+	l.holdWithoutCredit()
 	l.holdReplay()
 	p.More = true
-	for reads := 0; reads < readsMax && p.More && !p.AwaitsTurn && len(frame) < cut*3/4 && !l.encoder.Lending(); reads++ {
+	for range readsMax {
+		if !p.More || p.AwaitsTurn || l.credit.Stalled() || len(frame) >= cut*3/4 || l.encoder.Lending() {
+			break
+		}
 		if len(l.unsent) == 0 {
 			// An origin whose edits cannot be read comes among the gaps.
 			l.unsent, p.More, _ = l.selection.Next(cut - len(frame))
 		}
 		frame = l.encode(frame, &p)
 	}
-	l.Read.Add(l.selection.TakeRead())
-	p.More = (p.More || len(l.unsent) > 0) && !p.AwaitsTurn
-	p.Moved, p.AwaitsSync = l.selection.Passed() != before, l.selection.AwaitsSync() > 0
-	p.Owes = p.More && len(frame) > 0 || len(l.held) > 0
+	read, stalled := l.selection.TakeRead(), l.credit.Stalled()
+	l.Read.Add(read)
+	p.More, p.Replayed = (p.More || len(l.unsent) > 0) && !p.AwaitsTurn && !stalled, p.Replayed || read > 0
+	p.Moved, p.AwaitsSync = l.selection.Passed() != before || stalled, l.selection.AwaitsSync() > 0
+	p.Owes = p.More && len(frame) > 0 || stalled || len(l.held) > 0
 	// A message goes ahead of its frame, and the peer must hear of a gap after the edits that come before it.
 	if len(l.short) > 0 && !hadUnsent {
 		p.Short = l.takeShort()
 	}
 	l.short = append(l.short, l.selection.Gaps()...)
-	p.More = p.More || len(l.short) > 0 && !p.AwaitsTurn
+	p.More = p.More || len(l.short) > 0 && !p.AwaitsTurn && !stalled
 	ownHeld := false
 	for origin := range l.held {
 		if ownHeld = ownHeld || origin.Member() == l.self; l.awaitsPace(origin) && !l.orders.Limits.NoReplay {
@@ -270,15 +279,14 @@ func (l *Lane) encode(frame []byte, p *Progress) []byte {
 			frame = l.encoder.Append(frame, e.Batch)
 		}
 		origin, last := e.First.Origin, e.Last().Counter
-		if l.credit.Spend(e.First, last, len(e.Batch)+protocol.BatchOverhead); !l.credit.Allows(origin) {
-			l.hold(origin)
-		}
+		l.credit.Spend(e.First, last, len(e.Batch)+protocol.BatchOverhead)
 		if until := l.replay[origin]; until > 0 {
 			if replayed += e.Edits; last >= until && l.orders.Limits.Pace == 0 {
 				delete(l.replay, origin)
 			}
 		}
 	}
+	l.holdWithoutCredit()
 	clear(l.unsent[:n]) // or it would keep a large batch after that is sent
 	if l.unsent = l.unsent[n:]; replayed > 0 {
 		p.Replayed = true
@@ -310,6 +318,17 @@ func (l *Lane) replayWaits() bool { return l.orders.Limits.NoReplay || time.Unti
 
 func (l *Lane) awaitsPace(origin causal.Origin) bool {
 	return l.replay[origin] > 0 && l.replayWaits()
+}
+
+func (l *Lane) holdWithoutCredit() {
+	if !l.credit.Full() {
+		return
+	}
+	for origin := range l.credit.Owing {
+		if !l.held[origin] && !l.credit.Allows(origin) {
+			l.hold(origin)
+		}
+	}
 }
 
 func (l *Lane) hold(origin causal.Origin) {

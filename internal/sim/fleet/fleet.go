@@ -105,7 +105,9 @@ func (f *fleet) planFaults() {
 	cut := 0
 	deal(f.Cut, f.timedFrom()+f.CutAt, f.CutFor, func(m *member) { m.cutOff(1 + cut/f.Together); cut++ }, (*member).heal)
 	deal(f.Kill, f.timedFrom()+f.KillAt, f.KillFor, (*member).kill, (*member).restart)
-	deal(f.Starved, 0, never, func(m *member) { m.starved, m.machine.slowness = true, m.machine.slowness*starvedSlowness }, nil)
+	deal(f.Starved, 0, never, func(m *member) {
+		m.starved, m.machine.slowness = true, m.machine.slowness*starvedSlowness
+	}, nil)
 	f.planTrouble(order)
 }
 

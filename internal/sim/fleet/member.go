@@ -252,7 +252,8 @@ func (m *member) hear(e *end, p *packet) {
 	} else {
 		got = m.replica.receive(p.spans)
 		f.meter.received(m, got.edits, got.duplicates)
-		m.machine.charge((f.EditCost+f.ScanCost*time.Duration(len(m.links)))*time.Duration(got.edits-got.duplicates) + f.SendCost*time.Duration(got.duplicates))
+		each := f.EditCost + f.ScanCost*time.Duration(len(m.links))
+		m.machine.charge(each*time.Duration(got.edits-got.duplicates) + f.SendCost*time.Duration(got.duplicates))
 	}
 	m.step(protocol.Applied{
 		Peer: peer, Batches: got.edits, Edits: got.edits, Duplicates: got.duplicates, Dropped: got.dropped,
@@ -265,6 +266,9 @@ func entries(m *protocol.Message) int {
 	n := len(m.Distances) + len(m.Interests) + len(m.From) + len(m.Delivered) + len(m.Short)
 	if s := m.Summary; s != nil {
 		n += len(s.Clock) + len(s.Watermark)
+	}
+	if m.Receipt != nil {
+		n += 1 + len(m.Receipt.Parked)
 	}
 	for _, r := range m.Reports {
 		n += 1 + r.Entries()

@@ -42,7 +42,8 @@ func TestAnOverloadedFleetGoesOnTakingAllThatItCanAndIsThenLiveAgain(t *testing.
 	const rate = 25_000
 	r := run(t, scaled+"--surge=4 --trouble-for=12s --load-on=45s", coarse()).Recovery
 	if r.Goodput < 2.5*rate || r.Twice > 0.03 || !r.Live {
-		t.Errorf("it took %.0f edits a second, and %.1f%% twice; live is %t after %v", r.Goodput, 100*r.Twice, r.Live, r.After)
+		t.Errorf("it took %.0f edits a second, and %.1f%% twice; live is %t after %v", r.Goodput, 100*r.Twice,
+			r.Live, r.After)
 	}
 	wantNoThinLine(t, r)
 }

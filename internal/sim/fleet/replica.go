@@ -30,7 +30,8 @@ type replica struct {
 
 func newReplica(m *member) replica {
 	n := m.f.Members
-	return replica{m: m, has: make([]int32, n), received: make([]int32, n), clocked: make([]int32, n), holes: make([][]span, n), past: [][]int32{make([]int32, n)},
+	return replica{m: m, has: make([]int32, n), received: make([]int32, n), clocked: make([]int32, n),
+		holes: make([][]span, n), past: [][]int32{make([]int32, n)},
 		clock: causal.Clock{}, watermark: causal.Clock{}}
 }
 

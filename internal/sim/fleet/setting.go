@@ -99,17 +99,21 @@ type Machines struct {
 
 func (s Setting) check() error {
 	switch {
-	case s.Members < 2 || min(s.Away, s.Cut, s.Kill, s.Starved, s.SlowRelays) < 0 || s.Away+s.Cut+s.Kill+s.Starved+s.SlowRelays >= s.Members:
+	case s.Members < 2 || min(s.Away, s.Cut, s.Kill, s.Starved, s.SlowRelays) < 0 ||
+		s.Away+s.Cut+s.Kill+s.Starved+s.SlowRelays >= s.Members:
 		return errors.New("a run needs at least 2 members, and one that no fault touches")
 	case min(s.NAT, s.Thin, s.Bulk) < 0 || max(s.NAT, s.Away+s.Cut+s.Kill+s.Thin) >= s.Members:
 		return errors.New("a run needs a member that can be called, and a sound one on a full line")
-	case min(s.Rate, s.Sample, s.Mbit, s.ThinMbit, s.RepairMbit, s.Surge, s.Delay, s.DeltaRate) <= 0 || min(s.PacketBytes, s.EditBytes, s.Together) <= 0:
+	case min(s.Rate, s.Sample, s.Mbit, s.ThinMbit, s.RepairMbit, s.Surge, s.Delay, s.DeltaRate) <= 0 ||
+		min(s.PacketBytes, s.EditBytes, s.Together) <= 0:
 		return errors.New("rates and sizes must be above zero")
-	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor, s.KillAt, s.KillFor, s.Backlog, s.Split, s.TroubleFor, s.LoadOn, s.FirstCall, s.OutageEvery) < 0:
+	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor,
+		s.KillAt, s.KillFor, s.Backlog, s.Split, s.TroubleFor, s.LoadOn, s.FirstCall, s.OutageEvery) < 0:
 		return errors.New("times must be above zero")
 	case min(s.Scale, s.Skew, s.Slowest, s.StolenSkew) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync:
 		return errors.New("the worst of anything cannot be better than its median")
-	case min(s.Loss, s.Stolen, s.Compaction, s.Down) < 0 || max(s.Down, s.Loss/100, s.Stolen*s.StolenSkew, s.Compaction) >= 1:
+	case min(s.Loss, s.Stolen, s.Compaction, s.Down) < 0 ||
+		max(s.Down, s.Loss/100, s.Stolen*s.StolenSkew, s.Compaction) >= 1:
 		return errors.New("shares must be from zero to less than the whole")
 	}
 	return nil
@@ -120,7 +124,8 @@ func (s Setting) scaled(t protocol.Tuning) (Setting, protocol.Tuning) {
 	if s.Scale == 1 {
 		return s, t
 	}
-	for _, cost := range []*time.Duration{&s.EditCost, &s.SendCost, &s.SaveCost, &s.ScanCost, &s.ReadCost, &s.CompactionCost} {
+	for _, cost := range []*time.Duration{&s.EditCost, &s.SendCost, &s.SaveCost, &s.ScanCost, &s.ReadCost,
+		&s.CompactionCost} {
 		*cost = scale(*cost, s.Scale)
 	}
 	for _, rate := range []*float64{&s.Rate, &s.DeltaRate, &t.NarrowRate, &t.BacklogRate, &t.BacklogRateMax} {
@@ -136,5 +141,6 @@ func (s Setting) scaled(t protocol.Tuning) (Setting, protocol.Tuning) {
 	return s, t
 }
 
-// creditCost is what an edit takes of a link's credit, and of the parking. It is about twice as long there as in a frame.
+// creditCost is what an edit takes of a link's credit, and of the parking. It is about twice as long there as in a
+// frame.
 func (s Setting) creditCost() int { return 2*s.EditBytes + int(protocol.BatchOverhead*s.Scale) }

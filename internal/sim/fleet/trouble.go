@@ -20,7 +20,8 @@ func (f *fleet) planTrouble(sound []int) {
 	f.rand.Shuffle(len(sound), func(i, j int) { sound[i], sound[j] = sound[j], sound[i] })
 	during(f.TroubleFor, sound[:int(f.Down*float64(len(sound)))], (*member).stop, (*member).start)
 	during(f.TroubleFor, sound[len(sound)-f.SlowRelays:],
-		func(m *member) { m.machine.slowness *= starvedSlowness }, func(m *member) { m.machine.slowness /= starvedSlowness })
+		func(m *member) { m.machine.slowness *= starvedSlowness },
+		func(m *member) { m.machine.slowness /= starvedSlowness })
 	if f.Restart {
 		for _, i := range sound {
 			m := f.members[i]
@@ -55,7 +56,8 @@ type Recovery struct {
 	Goodput, Twice float64
 	// Owed is the edits that the median member and the last one lacked when the trouble ended.
 	Owed, OwedMax float64
-	// Live says that every member was under a second behind for calmSeconds on end, the first of them After the trouble.
+	// Live says that every member was under a second behind for calmSeconds on end, the first of them After the
+	// trouble.
 	Live  bool
 	After time.Duration
 	// Seconds describes each second since.

@@ -127,6 +127,9 @@ func (w *writer) take(e *end) *protocol.Outbound {
 	out := w.m.core.Take(w.m.f.time(), idOf(e.far.m.index))
 	e.credit.Obey(out.Limits)
 	e.limits = out.Limits
+	if out.Receipt != nil {
+		e.credit.Hear(out.Receipt)
+	}
 	w.place(e, out.Cursors, out.Old)
 	for _, d := range out.Delivered.Dots() {
 		if received, placed := out.Cursors[d.Origin.Member()][d.Origin]; placed {
@@ -150,7 +153,8 @@ func (w *writer) take(e *end) *protocol.Outbound {
 	w.m.core.NoteOwes(idOf(e.far.m.index), owes)
 	out.Send = out.Send || owes != e.toldOwes || len(e.short) > 0
 	out.Message.Owes, out.Message.Short = owes, e.short
-	e.owed, e.toldOwes, e.short, e.paused, e.heartbeat, e.linger = false, owes, nil, out.Paused, out.Heartbeat, out.Linger
+	e.owed, e.toldOwes, e.short, e.paused, e.heartbeat, e.linger =
+		false, owes, nil, out.Paused, out.Heartbeat, out.Linger
 	return &out
 }
 
@@ -194,13 +198,14 @@ func (w *writer) fillFrames() {
 // ready reports whether a cursor's next edit may be sent now.
 func (w *writer) ready(c *cursor) bool {
 	e, now := c.link, w.m.f.now
-	if e.paused || c.short || !e.credit.Allows(originOf(int(c.origin))) {
+	if e.paused || c.short || e.credit.Stalled() || !e.credit.Allows(originOf(int(c.origin))) {
 		return false
 	}
 	if c.short = w.fallsShort(e, c.origin, c.sent); c.short {
 		return false
 	}
-	return c.sent >= c.replayUntil || !e.limits.NoReplay && now >= max(e.replayAt, w.m.nic.repairFreeAt-w.m.core.Linger())
+	replayAt := max(e.replayAt, w.m.nic.repairFreeAt-w.m.core.Linger())
+	return c.sent >= c.replayUntil || !e.limits.NoReplay && now >= replayAt
 }
 
 // fallsShort reports whether the log lacks the edit that follows so many of an origin's, and tells the peer if so.
@@ -215,7 +220,8 @@ func (w *writer) fallsShort(e *end, origin, has int32) bool {
 // advance puts a cursor's edits in its link's frame.
 func (w *writer) advance(c *cursor, until int32) {
 	e, f, edits := c.link, w.m.f, until-c.sent
-	e.credit.Spend(causal.Dot{Origin: originOf(int(c.origin)), Counter: uint64(c.sent + 1)}, uint64(until), int(edits)*f.creditCost())
+	e.credit.Spend(causal.Dot{Origin: originOf(int(c.origin)), Counter: uint64(c.sent + 1)}, uint64(until),
+		int(edits)*f.creditCost())
 	if c.sent < c.replayUntil {
 		if e.limits.Pace > 0 {
 			c.replayUntil = max(c.replayUntil, until+1)

@@ -120,7 +120,8 @@ func TestAClusterIsLiveAgainUnderItsLoadAfter(t *testing.T) {
 				l.runFor(3)
 				s.fault(c, l)
 				l.wantLiveAgain()
-				deltas, twice, all := total(c.Members, stateDeltas), total(c.Members, duplicates), total(c.Members, delivered)
+				deltas, twice, all := total(c.Members, stateDeltas), total(c.Members, duplicates),
+					total(c.Members, delivered)
 				check(c, deltas > 0 == s.deltas, "there were %d state deltas", deltas)
 				check(c, twice < all/20 || s.config.Level == format.Previous, "%d of %d edits came twice", twice, all)
 			})
@@ -151,7 +152,8 @@ func TestEditsThatWaitForOthersAreNotSentFasterThanTheyCanBeParked(t *testing.T)
 		c.Heal()
 		c.Converge()
 		s := away.Status()
-		check(c, s.EditsDropped == 0 && s.EditsDuplicate < edits/20, "%d edits were dropped, and %d came twice", s.EditsDropped, s.EditsDuplicate)
+		check(c, s.EditsDropped == 0 && s.EditsDuplicate < edits/20, "%d edits were dropped, and %d came twice",
+			s.EditsDropped, s.EditsDuplicate)
 	})
 }
 
@@ -188,5 +190,40 @@ func TestALogThatCanGiveLittleOfAGapIsNotReadToItsEnd(t *testing.T) {
 		c.Converge(a, away)
 		read, deltas := a.Status().Repair.LogEditsRead, stateDeltas(away)
 		check(c, deltas == 1 && read < edits/2, "it read %d edits of its log, and sent %d state deltas", read, deltas)
+	})
+}
+
+// The others' disks are so slow that they deliver a small part of what the writer could save. Bulk
+// writes slow to about a batch a second and never stop, so the others still fall behind.
+func TestAnOverloadedClusterSlowsBulkWritersAndNotCrewsAndSaysThatItIsBehind(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3}, func(c *sim.Cluster) {
+		const rounds, batchEdits, offered = 30, 400, 10 // batches a round
+		writer, slow := c.Members[0], c.Members[1:]
+		settle(c)
+		for _, m := range slow {
+			m.Disk.SlowSyncs("/", 2*c.Config.Round)
+		}
+		batches, slowest := 0, time.Duration(0)
+		for end := time.Now().Add(rounds * c.Config.Round); time.Now().Before(end); batches++ {
+			ops := make([]replica.Op, batchEdits)
+			for i := range ops {
+				ops[i] = replica.Op{Key: key(batches*batchEdits + i), Value: noise()}
+			}
+			_, _, err := writer.Node().Write(c.T.Context(), replica.Session{}, replica.Request{Ops: ops})
+			c.Must(err)
+			began := time.Now()
+			writer.Put(fmt.Sprint("crew/", batches), "x", causal.Context{})
+			slowest = max(slowest, time.Since(began))
+			c.Sleep(c.Config.Round / offered)
+		}
+		check(c, batches < rounds*offered/3, "%d batches of %d were saved", batches, rounds*offered)
+		check(c, slowest < c.Config.Round/10, "a crew's save took %v", slowest)
+		lag := slow[0].Status().PropagationLagSeconds
+		check(c, lag > 3, "it says that it is %.1f s behind", lag)
+		for _, m := range slow {
+			m.Disk.SlowSyncs("/", 0)
+		}
+		c.Converge()
 	})
 }
