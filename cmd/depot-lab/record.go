@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/lab/cluster"
@@ -74,6 +75,8 @@ func (c recordCmd) Run(ctx context.Context, out io.Writer) error {
 		return errors.New("--uncallable must leave a member that can be called")
 	case c.From != "" && (c.Members < fault.UpgradeMembers || c.Edges < fault.UpgradeEdges):
 		return fmt.Errorf("--from needs at least %d members and %d edges", fault.UpgradeMembers, fault.UpgradeEdges)
+	case c.From != "" && slices.ContainsFunc([]string{"expire", "resync", "join", "remove"}, faults.Has):
+		return errors.New("--from follows a script, which has no place for the faults expire, resync, join and remove")
 	case c.Work != "":
 		return c.record(faults, out)
 	default:

@@ -140,6 +140,7 @@ func (r *run) checkReach(m *rig.Member) {
 func (r *run) settle(ph *fault.Phase) (took record.Entry, ok bool) {
 	var first map[*rig.Member]*rig.Status
 	var wereLevel bool
+	var late lateWrites
 	op := operator{run: r, ph: ph, since: map[string]time.Time{}}
 	scrubbed := map[*rig.Process]bool{}
 	began, deadline := time.Now(), time.Now().Add(settleLimit)
@@ -156,6 +157,7 @@ func (r *run) settle(ph *fault.Phase) (took record.Entry, ok bool) {
 		}
 		if !wereLevel {
 			took.Level, wereLevel = waitBetween(first, all, slices.Max), areLevel(all)
+			took.Level.Rounds = max(0, took.Level.Rounds-late.look(all, took.Level.Rounds))
 		}
 		if r.finishMembership(ph, all) && level && !op.isNeeded(all) && (!r.faults.EverDamaged.Load() || !slices.ContainsFunc(r.c.Staying(), func(m *rig.Member) bool { return !scrubbed[m.Process.Load()] })) {
 			took.Wait = waitBetween(first, all, slices.Min)
@@ -187,4 +189,25 @@ func waitBetween(first, all map[*rig.Member]*rig.Status, choose func([]int) int)
 		w.Rounds = choose(rounds)
 	}
 	return w
+}
+
+// lateWrites counts the rounds of a wait in which members made new edits. The fourth promise holds once writes have
+// stopped, and an edge goes on handing over its outbox after its clients have. Clocks then differ at almost any instant.
+type lateWrites struct {
+	before         map[*rig.Member]*rig.Status // at the last look
+	waited, rounds int
+}
+
+// look is given the members' statuses and the rounds waited so far. It returns how many of those had new edits.
+func (w *lateWrites) look(all map[*rig.Member]*rig.Status, waited int) int {
+	for m, s := range all {
+		if was := w.before[m]; s != nil && was != nil && s.Written > was.Written && waited > w.waited {
+			w.rounds++ // only one, however late this look is
+			break
+		}
+	}
+	if waited > w.waited || w.before == nil {
+		w.before, w.waited = all, waited
+	}
+	return w.rounds
 }

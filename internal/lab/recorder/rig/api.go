@@ -79,6 +79,7 @@ type Status struct {
 	Rounds       int                   `json:"gossip_rounds"`
 	Received     int                   `json:"peer_bytes_received"`
 	Edits        int                   `json:"edits_total"`
+	Written      int                   `json:"edits_written"`
 	Unsent       int                   `json:"unsent_edits"`
 	Tombstones   int                   `json:"tombstones"`
 	FullResyncs  int                   `json:"full_resyncs"`
