@@ -52,6 +52,8 @@ Each is one run of the model, of 60 to 140 members, with the changes above it.
 | That call is admitted beyond the limit on bridges. The same, with logs of 20 s | 1 | 0 |
 | The origin that all others wait for has a reserve, and not one batch. Live again, with one seed | never | 48 s |
 
+A random schedule with 42 kB of parking missed the bound in one play of twelve or more, since each link's least room overfilled that. Such a member now takes dropped edits from one link, in its log's order. None of 48 plays then failed.
+
 ## Wrong guesses
 
 - **That a long split needs no state delta,** since each origin's own log holds its edits. They can be relayed, but a relay sends only what it has delivered, so every dependency costs some hops again. The fleet replayed at about the speed of the load, and was still 25 s behind after 68 s. Only small gaps are awaited now.
@@ -104,7 +106,7 @@ Even at 25,000, a member with half of a core fell behind without bound, and afte
 The split that followed began 150 s behind. Its state deltas were starved by those scans, and each was followed by another.
 
 Three things were changed here afterwards, beside the log's own index by origin: a link's origins stay together, overtaken origins do not move while most neighbours are behind, and a link that reads files takes its turns with long calls, so delivery keeps its share.
-**Their gain is not measured.** The model has no cost for a scan, and 64 real members on one machine had not shown the collapse. They had 0.8% of edits twice, and kept 76% of their best goodput, on cores that other work filled.
+The model's two tests still pass. **Their gain is not measured.** The model has no cost for a scan, and 64 real members on one machine had not shown the collapse. They had 0.8% of edits twice, and kept 76% of their best goodput, on cores that other work filled.
 
 ## What is left
 

@@ -74,18 +74,45 @@ func (m *moves) endRound() {
 	m.judgeProgress(has)
 	m.updateWaits(has, owed)
 	far := m.countFarBehind()
-	moved := map[causal.MemberID]bool{}
+	moved := m.gather(has)
 	for _, origin := range owed.Origins() {
 		w, member := m.waits[origin], origin.Member()
 		if !moved[member] && (m.isOverdue(origin, w) || m.isCrowded(origin, w, far)) {
 			moved[member] = m.move(origin, w.has, w.wants)
-		} else {
+		} else if !moved[member] {
 			m.stay(origin, w, far)
 		}
 	}
 	for _, l := range c.links {
 		l.dropped = false
 	}
+}
+
+// gather moves every late member to one link, if edits have been dropped and the parking is smaller than the links'
+// least rooms. One link brings them in the order of its log, so none need be parked. It returns the members it has
+// moved.
+func (m *moves) gather(has causal.Clock) map[causal.MemberID]bool {
+	c, moved := m.c, map[causal.MemberID]bool{}
+	cramped := c.room()*uint64(len(c.links)) > 2*c.Room
+	if !cramped || !slices.ContainsFunc(c.links, func(l *link) bool { return l.dropped }) {
+		return moved
+	}
+	var best *link
+	for _, l := range c.links {
+		fit := c.serves(l) && len(l.short) == 0 && !l.slow(c.now)
+		if fit && (best == nil || has.Lacks(l.ahead) > has.Lacks(best.ahead)) {
+			best = l
+		}
+	}
+	if best == nil {
+		return moved
+	}
+	for member := range membersOf(best.ahead.Beyond(has)) {
+		m.active[member], moved[member] = move{via: best.peer, from: best.peer, until: best.ahead.OfMember(member)}, true
+		c.routeChanged(member)
+		best.reconsider(member, rewind)
+	}
+	return moved
 }
 
 func (m *moves) review(has causal.Clock) {

@@ -191,7 +191,8 @@ func (l *Lane) takeShort() []causal.Dot {
 type Progress struct {
 	// Moved says that the log has had new entries, and More that others may follow at once.
 	Moved, More bool
-	// Replayed says that the frame has edits of a replay or of the log's files. A replay may go on at ResumesAt if that is not zero.
+	// Replayed says that the frame has edits of a replay or of the log's files. A replay may go on at ResumesAt if that
+	// is not zero.
 	Replayed  bool
 	ResumesAt time.Time
 	// AwaitsSync says that there are edits to send once the log is synced, and AwaitsTurn once other links have sent
