@@ -25,11 +25,12 @@ The second and third have one cause: background work now changes stored bytes th
 - **`logloss` missed** in three ways. Its write shared a block with another, or had left a small window, or its first flip took a peer's edit from the same block, so that the member took no more writes. It now makes a run of writes, and damages one that has a block to itself in both streams. It then hit three times of three.
 - **Two runs took 22 rounds to agree.** In both, an edge was still handing over its outbox, so writes had not stopped, and the members were two edits apart at the instant of the look. A round with a new edit is now left out of the bound. That loosens the judge to the promise's own words.
   Our first try went by the edge's `outbox`, which falls only once writes are released, and so missed most of those rounds.
-- **Seed 593712463, which once took 34 rounds, is not explained.** Its record was not kept, and our one replay was starved of processor time. The edges are the likeliest cause.
+- **Seed 593712463, which once took 34 rounds, is not explained.** Its record was not kept, and our one replay was starved of processor time. The edges may have been the cause.
 - **A full member's safe 503, which the judge once refused, did not come back** in 61 full disks. The candidates are `home_unreachable` to a push, and `syncing` to a token with a role. The judge still allows neither, since we would not excuse an answer that we had not seen.
 - `--from` now refuses the faults that its script has no place for. A member that joined ran 4.0, and so was no straggler.
 
-Four runs were judged to their end, one of them with every fault. None lost a write or gave a wrong answer. Three missed the bound: the two above, and one by 43 rounds in which the slowest member counted only 17.
+Five runs were judged to their end, two of them drawing on every fault. None lost a write or gave a wrong answer. Four missed the bound: the two above, one by 43 rounds in which the slowest member counted only 17, and the last.
+That one, seed 815191872, took 33 rounds after the fault `away`, with the new count. At round 20 the member that had been away was in a full resync, with 4,926 edits to hand over. It is not traced, and may be what the 34 rounds were too.
 Two more were starved: in one the members did not agree within a minute, and the other was stopped unjudged. **So the bound has yet to be shown on quiet cores.**
 
 ## The earlier scenes
