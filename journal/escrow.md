@@ -95,6 +95,9 @@ An edit of a third origin can cross from one branch to the other, and remove the
 
 The first version kept the log only while the fork showed. The refill of one side ends the fork before the salvage begins, and the other side's log was trimmed in between. It is now kept for a day.
 
+**A loss that is not explained.** `TestStateDeltasThatOnceHidAFork/74` loses a write in about 3 plays of 100 on a busy machine. By its trace, a third member's edit replaces the first life's write, crosses, and removes the second life's under the same dot. No escrow is reported, so only a log can list it.
+That seed's logs hold 16 KiB, and the salvage comes 35 s later, so the likeliest cause is that they had passed their limit (W9). That has not been shown. If it is so, the cure is to move the crossed writes from the log to an escrow as soon as the fork is found.
+
 ## What it costs
 
 Nothing for an edit whose context came from the same member. One that was carried from another, and had seen an unstable edit whose hash this member lacks, grows by its author's name and about 20 bytes.
