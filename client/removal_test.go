@@ -110,4 +110,5 @@ func TestUpdateDocDropsNoUndeclaredFieldWithAPartThatIsClearedOrRemoved(t *testi
 	inEveryPlace(zero[*tag], removed)
 	wantSent(t, `{"a":{"b":{"id":9007199254740993}}}`, func(doc *map[string]any) { delete((*doc)["a"].(map[string]any), "b") }, `{"a":{"b":null}}`, nil)
 	wantSent(t, `{"7":{"ID":"a","by":"jo"},"8":{"ID":"b"}}`, func(doc *map[int]seal) { delete(*doc, 8) }, `{"8":null}`, nil)
+	wantSent(t, `{"7":{"ID":"a","by":"jo"}}`, func(doc *map[int]seal) { delete(*doc, 7) }, ``, client.ErrUnseenField)
 }

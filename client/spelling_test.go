@@ -173,7 +173,8 @@ func TestUpdateDocMakesEachPairOfChangesOrRefusesForEveryKindOfType(t *testing.T
 					continue
 				}
 				result, _ := json.Marshal(merged(doc, patch))
-				if shown(result, func(*fussyWagon) {}) != shown([]byte(stored), both) || !strings.Contains(string(result), `{"ID":"b","km":2}`) {
+				if shown(result, func(*fussyWagon) {}) != shown([]byte(stored), both) || !strings.Contains(string(result), `{"ID":"b","km":2}`) ||
+					!strings.Contains(string(result), `"by":"jo"`) {
 					t.Errorf("%s, changes %d and %d: it sent %s", kind, i, j, sent)
 				}
 			}
