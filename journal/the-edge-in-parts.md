@@ -74,7 +74,7 @@ The histories have no forks, give-ups, vouchers or lost prefixes. Tables cover t
 A start that failed to read its state went on to renew its marker, which would have stored an empty state over the real one. We saw that by reading, and it no longer does.
 With the tablet's quicker retries, a second `unblock()` could come before the first one's receipt, and did nothing. It now returns only once the view has that.
 
-**Not fixed.** `TestATabletRepeatsNoWriteOnceItsReceiptsAreGivenUp` and `TestATabletRemakesAWriteWhileItFollowsItsSecondParent` fail now and then on a busy machine, and rightly.
-A write is made and deleted, its receipt is given up, and the user has it remade. Its home then lacks it while a refilled member shows it, though their clocks are equal.
-By reading, the first making's ban takes the remaking wherever no compaction has yet trimmed that ban: trimming assumes that no write is remade once its first making is stable. We have not proved that, nor tried release 3.0.
-Entering it as a first making instead would ban its stream's earlier remakings of the same key, so that is no cure.
+**A remade write showed at only some members.** Two tablet tests failed in most runs, and rightly. A write is made and deleted, its receipt is given up, and the user has it remade.
+The first making's ban then took the remaking wherever no compaction had yet trimmed that ban. Trimming is safe only while the receipt does the ban's work. Release 3.0 has the same rules. The new purge pass, which compacts a small store soon after a delete, probably exposed them.
+A give-up now lifts the bans of the streams whose receipts it takes, before any member is refilled from it, and a salvage does not bring them back. That costs a walk of the store, and a rewrite of the partitions that have such a ban.
+With no room for that it goes on without, since a give-up is the last resort. Entering the write as a first making instead would ban its stream's earlier remakings of the same key, so that was no cure.

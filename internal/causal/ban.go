@@ -82,7 +82,8 @@ func (s Selection) union(other Selection) Selection {
 }
 
 // toCome returns the part of s that concerns origins of which it may choose a version that f lacks, or that are kept.
-// An origin's ranges stay whole, so that those of many bans merge into few. No write is remade once its first making is stable.
+// An origin's ranges stay whole, so that those of many bans merge into few. Once a first making is stable,
+// its receipt does the work of its ban. A give-up that takes the receipt lifts the ban too.
 func (s Selection) toCome(f *Frontier, kept func(Origin) bool) Selection {
 	return Selection{
 		Dots:   s.Dots.Of(func(last Dot) bool { return !f.Covers(last) || kept(last.Origin) }),

@@ -178,7 +178,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	c.Branches = r.cited.of(c.Bans)
 	if partial {
 		c.Firsts = c.Bans.At(Everything).Firsts
-		c.Bans = c.Bans.WithoutFirsts(func(Dot) bool { return true })
+		c.Bans = c.Bans.WithoutFirsts(func(First) bool { return true })
 	}
 	for _, seen := range c.Seen {
 		if stable := min(seen.Through, f.stableUpTo(seen.Origin)); stable > 0 {

@@ -125,10 +125,10 @@ func (bans Bans) OnlyFirsts() bool {
 	return !slices.ContainsFunc(bans, func(b Ban) bool { return len(b.Dots)+len(b.Until) > 0 })
 }
 
-// WithoutFirsts returns the bans less the first makings whose dots are chosen.
-func (bans Bans) WithoutFirsts(chosen func(Dot) bool) (left Bans) {
+// WithoutFirsts returns the bans less the first makings that are chosen.
+func (bans Bans) WithoutFirsts(chosen func(First) bool) (left Bans) {
 	for _, b := range bans {
-		if b.Firsts = filter(b.Firsts, func(f First) bool { return !chosen(f.Dot) }); !b.Empty() {
+		if b.Firsts = filter(b.Firsts, func(f First) bool { return !chosen(f) }); !b.Empty() {
 			left = append(left, b)
 		}
 	}

@@ -138,6 +138,11 @@ func (d *Damage) MendTables() (mended bool, err error) {
 	return mended, err
 }
 
+// LiftFirsts is [store.Store.LiftFirsts]. It is only for a give-up, after which no peer keeps its records.
+func (d *Damage) LiftFirsts(ctx context.Context, chosen func(causal.First) bool) error {
+	return d.eng.store.LiftFirsts(ctx, chosen)
+}
+
 // GiveUp puts a draft in the place of its ranges, though it lacks what they held, and resets subscribers.
 // last is the edit that begins the new generation. With forget set, it also does without the retirements that are lost.
 func (d *Damage) GiveUp(ctx context.Context, draft *store.Draft, last causal.Dot, forget bool) (err error) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/repair"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
@@ -185,13 +186,28 @@ func (s Salvager) GiveUp(ctx context.Context, generation uint64) error {
 		}
 		dot.Counter++
 	}
-	for key, version := range s.loggedReceipts(damaged) {
+	logged := s.loggedReceipts(damaged)
+	for key, version := range logged {
 		err = errors.Join(err, draft.Change(key, causal.Change{Adds: []causal.Version{version}}))
 	}
-	if err != nil {
+	if err = errors.Join(err, s.liftFirsts(ctx, ranges, logged)); err != nil {
 		return err
 	}
 	return r.Damage().GiveUp(ctx, draft, causal.Dot{Origin: dot.Origin, Counter: dot.Counter - 1}, fact.Forgot)
+}
+
+// liftFirsts drops the bans of the first makings whose receipts are about to be lost. Those writes may then be remade, and a
+// ban would take the remaking only at the members that had yet to trim it. Every other member is refilled from this one.
+func (s Salvager) liftFirsts(ctx context.Context, lost []store.Range, logged map[string]causal.Version) error {
+	receipts := store.Range{From: remaking.ReceiptPrefix, To: remaking.ReceiptPrefix + "\xff"}
+	if !slices.ContainsFunc(lost, func(keys store.Range) bool { return keys.Holds(receipts.From) || receipts.Holds(keys.From) }) {
+		return nil
+	}
+	return s.r.Damage().LiftFirsts(ctx, func(first causal.First) bool {
+		key := remaking.ReceiptKey(first.Label.Origin)
+		_, kept := logged[key]
+		return !kept && slices.ContainsFunc(lost, func(keys store.Range) bool { return keys.Holds(key) })
+	})
 }
 
 // BlocksDamaged reports whether a give-up could forget that a person has been shut out.

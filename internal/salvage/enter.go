@@ -275,6 +275,8 @@ func (k *record) bans(mine *held) causal.Bans {
 	if len(makings) > 0 {
 		own = k.withoutLostFirsts(own, mine)
 	}
+	// A give-up has lifted the bans of the first makings whose receipts it took.
+	own = own.WithoutFirsts(func(f causal.First) bool { return mine.at.Covers(f.Dot) && !k.receipts.made.Covers(f.Label) })
 	var bans causal.Bans
 	for _, b := range own.Union(causal.Bans{{Scope: causal.Everything, Selection: causal.Selection{Dots: entered}}}) {
 		b.Dots = k.toCome(b.Dots, mine)
@@ -287,7 +289,7 @@ func (k *record) bans(mine *held) causal.Bans {
 }
 
 func (k *record) withoutLostFirsts(bans causal.Bans, mine *held) causal.Bans {
-	return bans.WithoutFirsts(func(d causal.Dot) bool { return !mine.at.Covers(d) })
+	return bans.WithoutFirsts(func(f causal.First) bool { return !mine.at.Covers(f.Dot) })
 }
 
 // toCome returns those of some dots that are new.

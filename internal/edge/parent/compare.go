@@ -137,7 +137,7 @@ func (c *comparison) sendPage(ctx context.Context) error {
 
 // forEdges leaves out the bans of the first makings that have come. Those have done their work on the record as it is.
 func (c *comparison) forEdges(bans causal.Bans) causal.Bans {
-	return bans.WithoutFirsts(c.cover.Covers)
+	return bans.WithoutFirsts(func(f causal.First) bool { return c.cover.Covers(f.Dot) })
 }
 
 // following returns the least wanted key from key on, or "" if there is none.

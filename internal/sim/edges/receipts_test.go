@@ -229,6 +229,39 @@ func TestAWriteThatMayHaveBeenMadeAndDeletedWaitsForTheOperatorOnceItsReceiptIsG
 	})
 }
 
+// The first making is never stable before the give-up, so no compaction can have trimmed its ban.
+func TestARemadeWriteShowsAtEveryMemberThoughItsFirstMakingsBanWasNotTrimmed(t *testing.T) {
+	for _, salvaged := range []bool{false, true} {
+		t.Run(fmt.Sprint("salvaged=", salvaged), func(t *testing.T) {
+			t.Parallel()
+			edges.Run(t, sim.Config{Members: 3, LogLimit: 1 << 20}, func(w *edges.World) {
+				y := yard{World: w, a: w.Members[0], b: w.Members[1], c: w.Members[2]}
+				y.Converge()
+				y.quarry = w.AddEdge("quarry", held, y.a)
+				y.Must(y.c.Stop())
+				y.unheard(func(c crew) { c.put(wagon, "deleted", "") })
+				y.a.Delete(wagon, y.a.Get(wagon).Context)
+				y.pad()
+				y.at(y.a).fill(0, 20_000) // so that the receipt leaves the log
+				y.Rounds(10)
+				y.loseReceipts(y.a)
+				y.Must(y.b.Stop())
+				if folders := []sim.Folder{y.a.GiveUp(), y.b.SetAside(), y.c.SetAside()}; salvaged {
+					y.a.Salvage(folders...)
+				}
+				y.quarry.Reach(y.a)
+				y.Await("the edge to say why it waits", 200, y.inDoubt)
+				y.Rounds(100)
+				y.remake()
+				y.settle()
+				for _, m := range w.Members {
+					y.at(m).want(wagon, "deleted")
+				}
+			})
+		})
+	}
+}
+
 func TestAWriteThatItsRecordShowsKeepsItsCutsWhenItsReceiptIsGivenUp(t *testing.T) {
 	loneStory(t, func(y yard) {
 		y.unheard(func(c crew) { c.patch(wagon, `{"axle":2,"fault":"brakes"}`, "") })

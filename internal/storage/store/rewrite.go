@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/lsm"
@@ -29,4 +31,40 @@ func (s *Store) Rewrite(ctx context.Context, key string, respell Respell) (next 
 		return "", err
 	}
 	return string(to[1:]), err
+}
+
+// LiftFirsts takes the bans of some first makings from the flushed records. It rewrites only the partitions that have
+// one, and stops at any that the disk has no room for, so that a full disk can still give up its damage.
+func (s *Store) LiftFirsts(ctx context.Context, chosen func(causal.First) bool) error {
+	rewriter := func(metadata []byte) func([]byte) (lsm.MergeOperator, lsm.LongOperator) {
+		m := s.operatorUnder(metadata)
+		m.Lifts = chosen
+		fold, foldWide := m.fold, m.foldWide
+		return func([]byte) (lsm.MergeOperator, lsm.LongOperator) { return fold, foldWide }
+	}
+	for from := ""; ; {
+		key, err := s.nextWithFirst(from, chosen)
+		if key == "" || err != nil {
+			return err
+		}
+		to, err := s.tree.Rewrite(ctx, appendRecordKey(nil, key), rewriter)
+		if errors.Is(err, lsm.ErrNotRewritten) {
+			return nil
+		} else if len(to) == 0 || to[0] != tableRecords {
+			return err
+		}
+		from = string(to[1:])
+	}
+}
+
+// nextWithFirst returns the first key from one on whose record has the ban of a chosen first making, or "".
+func (s *Store) nextWithFirst(from string, chosen func(causal.First) bool) (key string, _ error) {
+	records := s.SoundRecords(from)
+	for ; key == "" && records.Valid(); records.Next() {
+		header, _ := records.Peek().Header() // the walk has any error
+		if slices.ContainsFunc(header.Bans.At(causal.Everything).Firsts, chosen) {
+			key = records.Key()
+		}
+	}
+	return key, records.Close()
 }
