@@ -27,7 +27,13 @@ The hosts were far busier than 3.0's, so the two runs do not compare cleanly. Bu
 
 **Our mistakes.** The rise went on to 400,000 a second, which left a backlog that needed ten minutes even with no fault, and spoiled the split and the audit. Stop at 100,000, and let a stage begin only when the fleet is live. Results were about 800 kB a machine, and took four fetches. The cluster cost 440 core-hours.
 
-## The report
+## A second run, with the scans cured
+
+At `df419ee2` a link's origins stay together, scans give way to delivery, and a sealed segment has a directory by origin. The question was whether that cures the overload. This run had 600 members, but 8 million documents, a main job of 180 s, a rise to 100,000 a second, and no split.
+
+One machine's three members, read every 14 s, applied 21 to 31 thousand edits a second when offered 100,000. So the fleet still does less past its knee. Once the load was back at 25,000 they applied 18 to 54 thousand, and after 130 s they were 6, 2 and 51 s behind. The first run's lag had only grown, from a larger backlog. All three were current after the load had ended.
+
+## The first run's report
 
 **The setting.** 600 members at level 4, on 200 machines (4 x AMD EPYC, 16 GiB, go1.26.8), with seed 401. Each has 40,000,000 records (documents), and the number of indexes is 1. 12 have an edge.
 A bare round trip took 63 ms, or 117 at p99, and a bare sync 0.57 ms, or 12. Clocks were up to 62 ms apart, which has been corrected. Logs are limited to 1GiB, and to 80MiB for the split. A machine's members share their first tables, and so their cached pages.
