@@ -300,7 +300,8 @@ func TestTheAdviceForADiskThatCopiedARemovedMemberLosesNothing(t *testing.T) {
 			c.Rounds(2 * sim.ConvergeRounds)
 			gone.PowerCut()
 			c.Await("the removal", sim.ConvergeRounds, remove(c, b, gone, true))
-			restart(c, b) // so that it cannot say how old the removal is
+			b.PowerCut() // so that it cannot say how old the removal is
+			b.Start()
 			c.Heal()
 			c.Await("the refusal", 5*sim.ConvergeRounds, func() bool { return has(a, "copied_removed_member") })
 			for _, said := range a.Status().Conditions {
