@@ -24,6 +24,8 @@ Waits count from the last news, and a depot with a backlog makes news for the ot
 
 **Wrong guess.** The first version let depots leave when nine in ten were audited and nothing had come for a while, so that a lost machine would cost little. In the first rehearsal the busiest depot was still reading, met a later clock alone, and the report called the run wrong. Now they wait for every depot that has ended.
 
+A run that is stopped keeps each audit that had finished, for the clocks that are older than the quiet time. A replica that had not reached the others' clock then counts as unaudited. We lacked this once, and three slow members cost us the audit of 597.
+
 A lost machine used to excuse every value that was gone. Its schedule follows from the seed, so now it excuses only those of keys that it was due to edit.
 
 ## The probes

@@ -31,7 +31,41 @@ The hosts were far busier than 3.0's, so the two runs do not compare cleanly. Bu
 
 At `df419ee2` a link's origins stay together, scans give way to delivery, and a sealed segment has a directory by origin. The question was whether that cures the overload. This run had 600 members, but 8 million documents, a main job of 180 s, a rise to 100,000 a second, and no split.
 
-One machine's three members, read every 14 s, applied 21 to 31 thousand edits a second when offered 100,000. So the fleet still does less past its knee. Once the load was back at 25,000 they applied 18 to 54 thousand, and after 130 s they were 6, 2 and 51 s behind. The first run's lag had only grown, from a larger backlog. All three were current after the load had ended.
+**It was not audited either.** After 14 minutes three slow members were still digesting their slices, we stopped it, and the lab then counted no replica. The 600 clocks were within 6 edits of each other.
+
+| an edit is shown at, ms | typical | slowest 1% | the limit, typical | the limit, slowest 1% |
+| --- | --- | --- | --- | --- |
+| its own member | 10 | 212 | 0.59 | 0.59 |
+| half of the members | 123 | 321 | 64 | 64 |
+| 90% | 188 | 405 | 64 | 64 |
+| all but six | 6,802 | never | 64 | 72 |
+| the last | 167,323 | never | 79 | 148 |
+
+| % of a member's core | the median member | the 90th percentile | the most |
+| --- | --- | --- | --- |
+| its own code | 41 | 50 | 69 |
+| its time in the kernel | 11 | 13 | 20 |
+| interrupts and the network's tunnels | 9.5 | 21 | 34 |
+| waiting for the disk | 1.9 | 3.1 | 5.0 |
+| waiting for its host | 4.2 | 21 | 44 |
+| idle | 25 | 37 | 46 |
+
+An edit cost the median member 21 µs. **The last were last because their cores were full:** four of them had 56 to 63% of a core, tunnels had 25 to 33%, and they fell behind without bound. In one such profile delivery had a fifth of the time, sending a fifth, flushes an eighth, and a count for the status 7%.
+
+| offered, edits a second | applied by the mean member | % received twice |
+| --- | --- | --- |
+| 50,000 | 43,351 | 1.5 |
+| 75,000 | 42,527 | 0.09 |
+| 100,000 | 38,916 | 0.08 |
+
+So the collapse had become a plateau. But 130 s after the surge the median member was still 3 s behind, and the last 348 s. Every member's index was behind, for up to 972 s.
+
+| current again after, s | half | 90% | the last | the last, in 3.0 |
+| --- | --- | --- | --- | --- |
+| 20 s down | 11 | 23 | 423 | 30 |
+| a cut of 91 s | 45 | 288 | 298 | 42 |
+
+**"Never" was partly the lab's fault, in both runs.** After the main job it followed only a quarter of the sample, and recorded the rest for 30 s more. An edit that a straggler showed later than that was counted as never shown. Now it follows the whole sample to the end, and a run that is stopped keeps the audits that have finished.
 
 ## The first run's report
 

@@ -8,17 +8,21 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"depotledger.example/depot/internal/lab/bench"
 	"depotledger.example/depot/internal/lab/load"
 	"depotledger.example/depot/internal/lab/process"
 )
 
-// logBytesKept is how much of each end of a member's log goes among the results.
-const logBytesKept = 8 << 10
+const (
+	// logBytesKept is how much of each end of a member's log goes among the results.
+	logBytesKept = 8 << 10
+	// checkAfterStop is how long a run that has been stopped may spend on its indexes and edges.
+	checkAfterStop = 10 * time.Second
+)
 
 // finish checks a member's indexes and its edge, and adds to its load's result what only the machine knows.
-// With an error it may still return a result, which then counts as not audited.
 func (r *runner) finish(ctx context.Context, s *site) (*load.Result, error) {
 	result, err := load.ReadFile(filepath.Join(s.Dir, load.FileName(s.Index)))
 	if err != nil {
@@ -30,18 +34,19 @@ func (r *runner) finish(ctx context.Context, s *site) (*load.Result, error) {
 	if result.Final == (load.Final{}) {
 		return result, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	checking, cancel := context.WithTimeout(context.WithoutCancel(ctx), r.Patience)
 	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(checkAfterStop, cancel) })()
 	for {
-		switch err := r.Verify(ctx, s.client, s.edge, result.Plan); {
+		switch err := r.Verify(checking, s.client, s.edge, result.Plan); {
 		case err == nil:
 			return result, nil
 		case errors.Is(err, bench.ErrDiffers):
 			result.Wrong = append(result.Wrong, err.Error())
 			return result, nil
-		case load.Sleep(ctx, lookEvery) != nil: // an index that is behind refuses queries for a while
-			result.Final = load.Final{}
-			return result, err
+		case load.Sleep(checking, lookEvery) != nil: // an index that is behind refuses queries for a while
+			p.Unverified = err.Error()
+			return result, nil
 		}
 	}
 }

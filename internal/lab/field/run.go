@@ -31,7 +31,7 @@ type runner struct {
 
 // Run is the machine's whole part in a run. It fills the members, unless Fill has just done so, and starts them. Once
 // it has been told the start it loads and audits them, and leaves the results in out. They then go on serving for
-// linger, since other machines may finish later.
+// linger, since other machines may finish later. If ctx ends sooner, it leaves what it has, with any finished audit.
 func (m *Machine) Run(ctx context.Context, out string, linger time.Duration, log io.Writer) error {
 	// The port is taken first, so that a second run on this machine fails before it has touched a file of the first.
 	echo, err := net.ListenPacket("udp", fmt.Sprint(":", m.echoPort(m.index)))

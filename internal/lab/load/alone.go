@@ -36,7 +36,8 @@ type Waits struct {
 }
 
 // RunAlone is one depot's whole part in a run across machines. It makes the depot's edits, and audits its replica.
-// If that fails or ctx ends first, the result has no Final, and err says why.
+// If that fails or ctx ends first, the result has no Final, and err says why. If ctx ends while the depot only waits
+// for the others, its audit stands and the result is Stopped.
 func RunAlone(ctx context.Context, plan Plan, site Site, waits Waits) (*Result, error) {
 	d, err := Open(ctx, plan, site)
 	if err != nil {
@@ -48,7 +49,7 @@ func RunAlone(ctx context.Context, plan Plan, site Site, waits Waits) (*Result, 
 	}
 	result := d.Close()
 	if err == nil {
-		result.Final, result.Clocks = c.final, c.clocks
+		result.Final, result.Clocks, result.Stopped = c.final, c.clocks, ctx.Err() != nil
 	}
 	// The audit here has checked these, and they are most of the ledger.
 	result.Ledger.Replaced = slices.DeleteFunc(result.Ledger.Replaced, func(id records.ID) bool {
@@ -67,7 +68,8 @@ type conclusion struct {
 	*Depot
 	Waits
 	final  Final
-	clocks []string // that the audit holds for
+	clocks []string    // that the audit holds for
+	seenAt []time.Time // when each was first seen
 
 	clock string    // at the last look
 	since time.Time // when the replica last had another clock, or was not serving
@@ -98,20 +100,36 @@ func (c *conclusion) attempt(ctx context.Context) error {
 	if err := c.await(ctx, c.allEnded); err != nil {
 		return err
 	}
-	ctx, spoil := context.WithCancelCause(ctx)
+	guarded, spoil := context.WithCancelCause(ctx)
 	defer spoil(nil)
-	c.guard(ctx, spoil)
-	c.clocks = nil
-	err := c.audit(ctx)
+	c.guard(guarded, spoil)
+	c.clocks, c.seenAt = nil, nil
+	err := c.audit(guarded)
 	if err == nil {
 		c.news = time.Now()
-		err = auditedMarks.Put(ctx, c.crews.Client, c.site.Member)
+		err = auditedMarks.Put(guarded, c.crews.Client, c.site.Member)
 	}
 	if err == nil {
-		err = c.await(ctx, c.allAudited)
+		err = c.await(guarded, c.allAudited)
 	}
 	c.final.Clock = c.clock
-	return errors.Join(context.Cause(ctx), err)
+	if ctx.Err() != nil && !errors.Is(context.Cause(guarded), errChanged) && c.keepSettledClocks() {
+		return nil
+	}
+	return errors.Join(context.Cause(guarded), err)
+}
+
+// keepSettledClocks drops the clocks that are so new that the guard may not yet have heard of their changes. It reports
+// whether any are left.
+func (c *conclusion) keepSettledClocks() bool {
+	if i := slices.IndexFunc(c.seenAt, func(at time.Time) bool { return time.Since(at) < c.Quiet }); i >= 0 {
+		c.clocks = c.clocks[:i]
+	}
+	if len(c.clocks) == 0 {
+		return false
+	}
+	c.final.Clock = c.clocks[len(c.clocks)-1]
+	return true
 }
 
 // guard calls spoil at the first change to a record of the workload. It returns once it is watching, or has failed.
@@ -185,7 +203,7 @@ func (c *conclusion) look(ctx context.Context) error {
 		c.clock, c.since, c.news = status.ClockDigest, time.Now(), time.Now()
 	}
 	if !slices.Contains(c.clocks, c.clock) {
-		c.clocks = append(c.clocks, c.clock)
+		c.clocks, c.seenAt = append(c.clocks, c.clock), append(c.seenAt, time.Now())
 	}
 	return c.markBacklog(ctx, status.EditsTotal)
 }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,17 @@ func TestADepotWaitsForTheOthersAndAuditsAgainAfterALateEdit(t *testing.T) {
 	want, _, err := finalOfPrefix(ctx, other, plan.Values, records.Prefix)
 	if must(err); got.Contents != want.Contents || got.Keys != want.Keys {
 		t.Errorf("the audit is of %+v, and the replica has %+v", got, want)
+	}
+}
+
+func TestAStoppedDepotKeepsOnlyTheClocksThatItsGuardHasHadTimeFor(t *testing.T) {
+	now := time.Now()
+	c := conclusion{Waits: Waits{Quiet: time.Hour}, clocks: []string{"a", "b", "c"},
+		seenAt: []time.Time{now.Add(-3 * time.Hour), now.Add(-2 * time.Hour), now}}
+	if !c.keepSettledClocks() || !slices.Equal(c.clocks, []string{"a", "b"}) || c.final.Clock != "b" {
+		t.Errorf("it kept %v, and ends at %q", c.clocks, c.final.Clock)
+	}
+	if c.Quiet *= 4; c.keepSettledClocks() {
+		t.Errorf("it kept %v, which are all too new", c.clocks)
 	}
 }

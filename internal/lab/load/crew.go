@@ -137,7 +137,7 @@ func (d *Depot) record(e Edit, readAt time.Duration, err error) {
 	defer d.mu.Unlock()
 	r := &d.result
 	r.Ledger.enter(e, err)
-	if e.Failed = err != nil; d.plan.Follows(e.Key, e.Due) || d.plan.Pattern == Storm && e.Key == d.plan.StormKey() {
+	if e.Failed = err != nil; d.plan.Sample.Holds(e.Key) || d.plan.Pattern == Storm && e.Key == d.plan.StormKey() {
 		r.Edits = append(r.Edits, e)
 	}
 	if err == nil {

@@ -14,8 +14,6 @@ const (
 	// ReadingInterval is the time between two Readings.
 	ReadingInterval = time.Second
 	rewatchAfter    = 100 * time.Millisecond
-	// sightingGrace is how long after a key was last followed its changes are still recorded.
-	sightingGrace = 30 * time.Second
 )
 
 // watch records the changes to the sample, until ctx ends.
@@ -42,8 +40,6 @@ func (d *Depot) sight(event client.Event) {
 		found := d.probe.ofChange(event)
 		if found.wrong != nil {
 			d.wrong(found.wrong)
-			return
-		} else if !d.plan.Follows(found.key, s.At-sightingGrace) {
 			return
 		}
 		if s.Values = found.writes; len(s.Values) == 0 {

@@ -41,6 +41,7 @@ type Result struct {
 	PeakResident int64
 	Final        Final
 	Clocks       []string   // any others at which the replica had those contents
+	Stopped      bool       // the run was stopped before the replicas had agreed on a clock
 	Placement    *Placement // only in a run across machines
 }
 
@@ -59,6 +60,7 @@ type Placement struct {
 	DataBytes         int64           // at the end
 	Pauses            []Timing        // of its core, in order
 	Unprobed          string          // why those are not known, if they are not
+	Unverified        string          // why its indexes and its edge could not be checked, if they could not
 	// These say what the member carried beside its edits.
 	HasEdge bool
 	Indexes int

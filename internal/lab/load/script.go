@@ -75,7 +75,7 @@ func NewScript(plan Plan, members []int) *Script {
 		var serial uint32
 		for j := range newSchedule(plan, writer).jobs() {
 			e := scripted{j.key, uint32(j.due.Milliseconds()), serial, uint16(writer), j.delete}
-			if serial++; plan.Follows(j.key, j.due-sightingGrace) {
+			if serial++; plan.Sample.Holds(j.key) {
 				followed = append(followed, e)
 			}
 			if part := &parts[int(j.key)%len(parts)]; *slot(j.key) {

@@ -57,7 +57,7 @@ func playOut(plan Plan, member int) *Result {
 		} else if held[j.key] = j.id; j.id.Writer() == member {
 			r.Ledger.Fates[j.id.Serial()] = Acknowledged
 		}
-		if plan.Follows(j.key, j.due) {
+		if plan.Sample.Holds(j.key) {
 			values := []records.ID{j.id, records.NewID(records.Founder, 7)}[:1+random.IntN(50)/49]
 			r.Sightings = append(r.Sightings, Sighting{At: j.due.Truncate(time.Millisecond), Values: values})
 		}

@@ -1,10 +1,6 @@
 package load
 
-import (
-	"time"
-
-	"depotledger.example/depot/internal/lab/records"
-)
+import "time"
 
 // A Stage is a part of a run with one rate of edits.
 type Stage struct {
@@ -45,10 +41,4 @@ func (p Plan) StageAt(t time.Duration) Stage {
 		}
 	}
 	return stages[len(stages)-1]
-}
-
-// Follows reports whether an edit of a key that is due at t is followed to every replica. After the main job only a
-// quarter of the sample is, or an overload's sightings would be most of the results.
-func (p Plan) Follows(key records.Key, t time.Duration) bool {
-	return p.Sample.Holds(key) && (len(p.Later) == 0 || t < p.Later[0].From || key%4 == 0)
 }

@@ -64,6 +64,12 @@ func TestVerifyCatchesEachWayOfBeingWrong(t *testing.T) {
 		"only other clocks": {spoil: func(r *load.Result) {
 			r.Final.Clock, r.Clocks = "later", []string{"earlier"}
 		}, want: "differ"},
+		"stopped at another clock": {spoil: func(r *load.Result) {
+			r.Stopped, r.Final = true, load.Final{Clock: "earlier", Contents: "other"}
+		}},
+		"stopped at the same clock, with other contents": {spoil: func(r *load.Result) {
+			r.Stopped, r.Final.Contents = true, "other"
+		}, want: "differ"},
 		"a wrong answer": {spoil: func(r *load.Result) { r.Wrong = []string{"torn value"} }, want: "torn value"},
 	} {
 		results := threeDepots()

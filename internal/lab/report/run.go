@@ -50,6 +50,13 @@ func NewRun(results []*load.Result, excuses Excuses) (*Run, error) {
 			return nil, fmt.Errorf("no result is from a member named %q", name)
 		}
 	}
+	// A replica that was stopped on its way to the others' clock is unaudited, and not wrong.
+	clock := run.commonestClock()
+	for _, r := range results {
+		if r.Stopped && !slices.Contains(clocksOf(r), clock) {
+			r.Final = load.Final{}
+		}
+	}
 	pace := paceOf(results)
 	for _, r := range results {
 		run.absences[r.Member] = excuses.absencesOf(r, pace)

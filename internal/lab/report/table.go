@@ -83,9 +83,12 @@ func (f *Field) Verdict() (string, error) {
 		return "", err
 	}
 	var audited, keys int
-	var lost, unaudited []int
+	var lost, unaudited, unverified []int
 	slice := map[string]bool{}
 	for member, r := range f.Results {
+		if r != nil && r.Placement.Unverified != "" {
+			unverified = append(unverified, member)
+		}
 		switch {
 		case r == nil:
 			lost = append(lost, member)
@@ -107,6 +110,10 @@ func (f *Field) Verdict() (string, error) {
 	if verdict += "."; len(unaudited) > 0 {
 		verdict = fmt.Sprintf("**INCOMPLETE: members %v were not audited, so their writes are unchecked.** As for "+
 			"the others: %s", unaudited, verdict)
+	}
+	if len(unverified) > 0 {
+		verdict += fmt.Sprintf(" **The indexes or edges of members %v were not checked.** One said: %s.", unverified,
+			spell(f.Results[unverified[0]].Placement.Unverified))
 	}
 	if len(lost) > 0 {
 		verdict += fmt.Sprintf(" **Members %v left no result.** %s values are gone that no other member replaced, "+
