@@ -51,7 +51,7 @@ var layers = [][]string{
 	{"codec", "keyset", "signal", "mtu", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
 	{"budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
-	{"format", "causal/abridge"},
+	{"format", "causal/abridge", "peercall"},
 	{"frame", "packed", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide", "view/selector", "edge/wire"},
 	{"storage/merge", "edge/outbox"},

@@ -16,6 +16,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/lifecycle"
+	"depotledger.example/depot/internal/peercall"
 	"depotledger.example/depot/internal/repair"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
@@ -169,6 +170,9 @@ func (n *Node) Self() roster.Member { return n.opts.Identity.Self() }
 // Replica returns the node's replica, for a simulation to look into. Clients must
 // go through the node, which knows whether the replica may answer.
 func (n *Node) Replica() *replica.Replica { return n.incarnation.Load().replica }
+
+// Peers returns the calls to and from other members, for a simulation to use. They end with the incarnation.
+func (n *Node) Peers() peercall.Network { return n.incarnation.Load().gossip }
 
 // Ready reports whether the node answers about keys.
 func (n *Node) Ready() bool { return n.mayServe(n.incarnation.Load()) == nil }

@@ -214,6 +214,8 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		return g.guard.Answer(g.ctx, conn, request)
 	case wire.KindQuestion:
 		return g.answerQuestion(conn, request)
+	case wire.KindService:
+		return g.answerService(conn, request)
 	case wire.KindProbe:
 		return g.sender.ServeProbe(g.ctx, conn, request)
 	case wire.KindHandOver:

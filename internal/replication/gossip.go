@@ -107,6 +107,7 @@ type Gossip struct {
 	adopted    atomic.Uint64                     // the generation of its peers, while it is being refilled
 	canvassing signal.Mutex
 	acked      signal.Broadcast
+	services   sync.Map // of peercall.Handler, by name
 
 	policyBehind atomic.Bool
 	calendar     timegap.Calendar

@@ -55,6 +55,7 @@ const (
 	KindProbe       // a request for so many bytes of padding, which come as pings
 	KindJudge       // some heads, and what the peer finds of each
 	KindQuestion    // a member, the hops left, and a question for it on behalf of an edge. KindDone brings the answer
+	KindService     // a call of package peercall
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.
