@@ -1,12 +1,12 @@
 package engine
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
@@ -43,11 +43,12 @@ func (eng *Engine) newGroup() *group {
 func (eng *Engine) OnBatch(note func(*causal.Batch)) { eng.onBatch.Store(&note) }
 
 // add delivers a Ready batch. Only this replica's own writes have a note.
-func (g *group) add(b *causal.Batch, encoded, note []byte) {
+func (g *group) add(b *causal.Batch, form *packed.Batch, note []byte) {
 	if last := g.eng.history.listed(b.First.Origin); b.First.Counter <= last {
 		panic(fmt.Sprintf("apply %s again: its origin is at %d", b.First, last))
 	}
-	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: encoded}
+	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: form.Plain}
+	entry.Packed, entry.Book, entry.Follows = form.Bytes, form.Book, b.Follows
 	own, reserved := b.First.Origin.Member() == g.eng.opts.Member, roster.Reserved(b.Edits[0].Key)
 	entry.Binding = own && reserved && !b.Edits[0].LeavesNoRecord() && !strings.HasPrefix(b.Edits[0].Key, roster.EdgePrefix)
 	if !own && !reserved {
@@ -81,7 +82,7 @@ func (g *group) add(b *causal.Batch, encoded, note []byte) {
 		g.writes.SetMark(head)
 	}
 	g.entries = append(g.entries, entry)
-	g.bytes += len(encoded)
+	g.bytes += len(form.Plain)
 }
 
 // record appends the merge operand of a batch's i-th edit. It reads nothing, unless that is a remaking's note.
@@ -127,14 +128,17 @@ func (g *group) replay(e wal.Entry, b causal.Batch) error {
 	if readiness != causal.Ready {
 		return fmt.Errorf("entry %d does not follow from the store: %w", e.Position, disk.ErrDamaged)
 	}
-	g.add(&b, e.Batch, e.Note)
+	g.add(&b, &packed.Batch{Plain: e.Batch}, e.Note)
 	return nil
 }
 
 // detach gives the log copies of the batches.
 func (g *group) detach() {
 	for i := range g.entries {
-		g.entries[i].Batch = bytes.Clone(g.entries[i].Batch)
+		e := &g.entries[i]
+		form := packed.Batch{Plain: e.Batch, Bytes: e.Packed}
+		form.Detach()
+		e.Batch, e.Packed = form.Plain, form.Bytes
 	}
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -53,54 +54,92 @@ func (eng *Engine) SyncedClock(ctx context.Context, routine bool) causal.Clock {
 	return c
 }
 
-// An indexedClock is a clock with a list of each member's origins, since each change of route asks for those of a few.
+// An indexedClock is a clock that is cheap to raise, and to ask about a few origins or members.
 type indexedClock struct {
-	all     causal.Clock
-	origins map[causal.MemberID][]causal.Origin
-	// raised has the entries that all has yet to take in. Most origins make many edits between two looks at the clock.
-	raised causal.Table[uint64]
+	counters causal.Table[uint64]
+	origins  []causal.Origin // that have a counter, in order, and so by member
+	// all is the same as a map, which is brought up to date only when it is wanted.
+	all   causal.Clock
+	stale bool
 }
 
-// raise is given each origin's dots in order.
-func (c *indexedClock) raise(d causal.Dot) { *c.raised.At(d.Origin) = d.Counter }
+func (c *indexedClock) raise(d causal.Dot) {
+	if d.Counter == 0 {
+		return
+	}
+	counter := c.counters.At(d.Origin)
+	if *counter == 0 {
+		i, _ := slices.BinarySearch(c.origins, d.Origin)
+		c.origins = slices.Insert(c.origins, i, d.Origin)
+	}
+	*counter, c.stale = max(*counter, d.Counter), true
+}
 
-// current brings all and origins up to date, and returns the first.
+// current brings all up to date, and returns it.
 func (c *indexedClock) current() causal.Clock {
-	for origin, counter := range c.raised.All {
-		c.add(causal.Dot{Origin: origin, Counter: counter})
+	if c.stale {
+		for _, origin := range c.origins {
+			c.all[origin] = c.counters.Get(origin)
+		}
+		c.stale = false
 	}
-	c.raised.Clear()
 	return c.all
-}
-
-func (c *indexedClock) add(d causal.Dot) {
-	before := len(c.all)
-	if c.all.Raise(d); len(c.all) > before {
-		c.origins[d.Origin.Member()] = append(c.origins[d.Origin.Member()], d.Origin)
-	}
 }
 
 func (c *indexedClock) join(other causal.Clock) {
 	for _, d := range other.Entries() {
-		c.add(d)
+		c.raise(d)
 	}
 }
 
 func (c *indexedClock) reset(to causal.Clock) {
-	*c = indexedClock{all: causal.Clock{}, origins: map[causal.MemberID][]causal.Origin{}}
+	*c = indexedClock{all: causal.Clock{}}
 	c.join(to)
+}
+
+// lastPublished is causal.Cover.Last for the current clock. It needs mu.
+func (eng *Engine) lastPublished(o causal.Origin) uint64 {
+	if counter := eng.clock.counters.Get(o); counter > 0 {
+		return counter
+	}
+	return eng.origins.Last(o)
+}
+
+// Last returns the counter up to which an origin's edits have been delivered, even if it has left the clock.
+// That may be ahead of the disk. It is far cheaper than Inspect.
+func (eng *Engine) Last(o causal.Origin) uint64 {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	return eng.lastPublished(o)
+}
+
+// Received is ClockOf and Parked for some members, at one moment. It is cheap enough for every acknowledgement.
+func (eng *Engine) Received(members []causal.MemberID) (delivered, parked causal.Clock) {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	delivered, origins := make(causal.Clock, len(members)), eng.clock.origins
+	for _, m := range members {
+		first, _ := slices.BinarySearch(origins, causal.NewOrigin(m, 0))
+		for i := first; i < len(origins) && origins[i].Member() == m; i++ {
+			delivered[origins[i]] = eng.clock.counters.Get(origins[i])
+		}
+	}
+	var mask uint64 // spares most queues a search
+	for _, m := range members {
+		mask |= 1 << (m % 64)
+	}
+	chosen := func(m causal.MemberID) bool { return mask>>(m%64)&1 != 0 && slices.Contains(members, m) }
+	return delivered, eng.parked.ends(eng.lastPublished, chosen)
 }
 
 // ClockOf returns the chosen members' part of the current clock.
 func (eng *Engine) ClockOf(chosen func(causal.MemberID) bool) causal.Clock {
 	eng.mu.Lock()
 	defer eng.mu.Unlock()
-	of, all := causal.Clock{}, eng.clock.current()
-	for m, origins := range eng.clock.origins {
-		if chosen(m) {
-			for _, o := range origins {
-				of[o] = all[o]
-			}
+	of := causal.Clock{}
+	for _, o := range eng.clock.origins {
+		if chosen(o.Member()) {
+			of[o] = eng.clock.counters.Get(o)
 		}
 	}
 	return of

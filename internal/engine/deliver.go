@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +10,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
@@ -27,7 +27,31 @@ const groupBytesMax = 64 << 10
 // An arrival is a batch from a peer.
 type arrival struct {
 	causal.Batch
-	encoded []byte
+	form packed.Batch // with its hash
+}
+
+// parse fills in an arrival that is zero, or has been reset.
+func (a *arrival) parse(form packed.Batch, keys *codec.Texts) error {
+	if form.Hash == 0 {
+		form.Hash = causal.HashOf(form.Plain)
+	}
+	err := a.View(form.Plain, keys)
+	a.form, a.Hash = form, form.Hash
+	return err
+}
+
+func (a *arrival) reset() {
+	a.Reset()
+	a.form = packed.Batch{}
+}
+
+// plainBatches returns some batches that have no packed form.
+func plainBatches(batches [][]byte) []packed.Batch {
+	forms := make([]packed.Batch, len(batches))
+	for i := range batches {
+		forms[i].Plain = batches[i]
+	}
+	return forms
 }
 
 // sharedBytesMax is the largest frame that a few of its batches may keep alive. The
@@ -42,22 +66,21 @@ type parsedFrame struct {
 
 var parsedFrames = sync.Pool{New: func() any { return new(parsedFrame) }}
 
-func (f *parsedFrame) parse(batches [][]byte) (size int, err error) {
+// parse returns the size of the plain batches.
+func (f *parsedFrame) parse(batches []packed.Batch) (size int, err error) {
 	f.arrivals = slices.Grow(f.arrivals[:0], len(batches))[:len(batches)]
-	for i, encoded := range batches {
-		a := &f.arrivals[i]
-		if err := a.View(encoded, &f.keys); err != nil {
+	for i := range batches {
+		if err := f.arrivals[i].parse(batches[i], &f.keys); err != nil {
 			return 0, err
 		}
-		a.Hash, a.encoded, size = causal.HashOf(encoded), encoded, size+len(encoded)
+		size += len(batches[i].Plain)
 	}
 	return size, nil
 }
 
 func (f *parsedFrame) recycle() {
 	for i := range f.arrivals {
-		f.arrivals[i].Reset()
-		f.arrivals[i].encoded = nil
+		f.arrivals[i].reset()
 	}
 	parsedFrames.Put(f)
 }
@@ -78,6 +101,11 @@ type Tally struct {
 // It never waits for a dependency, since two links could then deadlock: such a
 // batch is parked, or dropped and subscribed to again (R3).
 func (eng *Engine) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
+	return eng.DeliverPacked(ctx, plainBatches(batches))
+}
+
+// DeliverPacked is Deliver for batches that may have come packed. The log keeps that form too, and copies it if it can.
+func (eng *Engine) DeliverPacked(ctx context.Context, batches []packed.Batch) (Tally, error) {
 	if err := eng.origins.Check(); err != nil {
 		return Tally{}, err
 	}
@@ -86,11 +114,11 @@ func (eng *Engine) Deliver(ctx context.Context, batches [][]byte) (Tally, error)
 
 // DeliverLocal is Deliver for batches that this member has just made, or has read from a log that it set aside.
 func (eng *Engine) DeliverLocal(ctx context.Context, batches [][]byte) (Tally, error) {
-	return eng.deliver(ctx, batches, true)
+	return eng.deliver(ctx, plainBatches(batches), true)
 }
 
 // deliver applies batches, and then all the parked ones that they free. Those can be megabytes, so it gives way between pieces of them.
-func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (Tally, error) {
+func (eng *Engine) deliver(ctx context.Context, batches []packed.Batch, local bool) (Tally, error) {
 	d, pace := delivery{eng: eng, ctx: ctx, local: local}, eng.opts.Budget.Scheduler().Link()
 	err := d.piece(batches)
 	for err == nil && d.unfinished {
@@ -101,7 +129,7 @@ func (eng *Engine) deliver(ctx context.Context, batches [][]byte, local bool) (T
 }
 
 // piece takes the write lock, and applies batches and up to releaseBytesMax of parked ones.
-func (d *delivery) piece(batches [][]byte) error {
+func (d *delivery) piece(batches []packed.Batch) error {
 	eng, ctx := d.eng, d.ctx
 	parsed := parsedFrames.Get().(*parsedFrame)
 	defer parsed.recycle()
@@ -137,7 +165,7 @@ func (d *delivery) piece(batches [][]byte) error {
 		if d.Last = a.Time; i%prefetchBatches == 0 {
 			eng.prefetch(parsed.arrivals[i:min(i+prefetchBatches, len(parsed.arrivals))])
 		}
-		switch readiness, _ := a.Readiness(eng.history.Last); {
+		switch readiness, awaited := a.Readiness(eng.history.Last); {
 		case readiness == causal.Duplicate || a.First.Origin == eng.Origin():
 			d.Duplicates += len(a.Edits)
 			d.refused = cmp.Or(eng.heads.check(&a.Batch), d.refused)
@@ -147,9 +175,9 @@ func (d *delivery) piece(batches [][]byte) error {
 			d.Duplicates += len(a.Edits)
 		default:
 			if size > sharedBytesMax {
-				a.encoded = bytes.Clone(a.encoded)
+				a.form.Detach()
 			}
-			if !eng.parked.park(a, readiness) {
+			if !eng.parked.park(a, readiness, awaited) {
 				d.Dropped += len(a.Edits)
 			}
 		}
@@ -163,19 +191,20 @@ func (d *delivery) piece(batches [][]byte) error {
 }
 
 // Waits returns what the parked edits are waiting for, apart from each other.
-func (eng *Engine) Waits() (waits []Wait) {
-	if eng.parked.any() {
-		eng.Inspect(func(clock causal.Clock) { waits = eng.parked.waits(eng.origins.With(clock)) })
-	}
-	return waits
+func (eng *Engine) Waits() []Wait {
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	return eng.parked.waits(eng.lastPublished)
 }
 
 // Parked returns the last edit of each origin that has some waiting for a dependency. They need not be sent again.
-func (eng *Engine) Parked() (ends causal.Clock) {
-	if eng.parked.any() {
-		eng.Inspect(func(clock causal.Clock) { ends = eng.parked.ends(eng.origins.With(clock)) })
+func (eng *Engine) Parked() causal.Clock {
+	if !eng.parked.any() {
+		return nil
 	}
-	return ends
+	eng.mu.Lock()
+	defer eng.mu.Unlock()
+	return eng.parked.ends(eng.lastPublished, func(causal.MemberID) bool { return true })
 }
 
 // ParkingRoom returns how many bytes of edits may be parked.
@@ -204,11 +233,11 @@ func (d *delivery) deliver(a *arrival) bool {
 		return true
 	}
 	d.heedCitations(&a.Batch)
-	if d.group != nil && d.group.bytes+len(a.encoded) > d.room {
+	if d.group != nil && d.group.bytes+len(a.form.Plain) > d.room {
 		d.commit()
 	}
 	if d.group == nil && d.err == nil {
-		d.room = max(len(a.encoded), int(min(groupBytesMax, d.eng.opts.LogLimit/16)))
+		d.room = max(len(a.form.Plain), int(min(groupBytesMax, d.eng.opts.LogLimit/16)))
 		if d.err = d.eng.lock.reserve(d.ctx, d.room); d.err == nil {
 			d.group = d.eng.newGroup()
 		}
@@ -217,7 +246,7 @@ func (d *delivery) deliver(a *arrival) bool {
 		return false
 	}
 	d.eng.marks.heedBans(&a.Batch)
-	d.group.add(&a.Batch, a.encoded, nil)
+	d.group.add(&a.Batch, &a.form, nil)
 	if d.Delivered == 0 || a.Time < d.Oldest {
 		d.Oldest = a.Time
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/packed"
 )
 
 // These are for the tests that run whole replicas, which cannot be inside this package.
@@ -28,7 +29,7 @@ func (eng *Engine) SetApplied(position uint64) {
 // ApplyPausing calls pause between adding a batch and committing it. It needs the write lock.
 func (eng *Engine) ApplyPausing(b causal.Batch, encoded []byte, pause func()) {
 	g := eng.newGroup()
-	g.add(&b, encoded, nil)
+	g.add(&b, &packed.Batch{Plain: encoded}, nil)
 	pause()
 	g.commit()
 }

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -31,7 +30,7 @@ func Open(opts Options) (*Engine, error) {
 	eng := &Engine{
 		opts:   opts,
 		opened: make(chan struct{}),
-		parked: parking{queues: map[causal.Origin]*queue{}, room: opts.Memory * parkingMemoryPercent / 100},
+		parked: parking{room: opts.Memory * parkingMemoryPercent / 100},
 	}
 	eng.installing, eng.escrowing = signal.NewMutex(), signal.NewMutex()
 	eng.lock = writeLock{eng: eng, held: make(chan struct{}, 1), nextWriter: signal.NewMutex()}
@@ -278,7 +277,7 @@ func (eng *Engine) replayEntries(g *group, entries []wal.Entry) error {
 			batches = append(batches, e.Batch)
 		}
 	}
-	if _, err := parsed.parse(batches); err != nil {
+	if _, err := parsed.parse(plainBatches(batches)); err != nil {
 		return fmt.Errorf("an entry from %d on is malformed: %w", entries[0].Position, disk.ErrDamaged)
 	}
 	arrivals := parsed.arrivals

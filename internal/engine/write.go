@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/timegap"
 )
@@ -155,7 +156,7 @@ func (w *writer) commitOwn(ctx context.Context, batch causal.Batch, makeNote fun
 		eng.opts.OnReserved(&batch)
 	}
 	g := eng.newGroup()
-	g.add(&batch, encoded, note)
+	g.add(&batch, &packed.Batch{Plain: encoded}, note)
 	position = g.commit()
 	if eng.opts.OnWrite != nil && !roster.Reserved(batch.Edits[0].Key) {
 		eng.opts.OnWrite(len(batch.Edits))

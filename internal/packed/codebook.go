@@ -1,6 +1,8 @@
 package packed
 
 import (
+	"sync/atomic"
+
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
@@ -19,6 +21,7 @@ type Codebook struct {
 	origins                          []causal.Dot // each with the counter from which others are counted
 	authors, needs, extras, prefixes []string
 	patterns                         []pattern
+	id                               atomic.Uint64 // zero until it is first asked for
 }
 
 // Empty reports whether c lists nothing, so that the zero Codebook reads its batches.
@@ -28,7 +31,12 @@ func (c *Codebook) Empty() bool {
 }
 
 // ID names c by its contents.
-func (c *Codebook) ID() uint64 { return xxhash.Sum64(c.Append(nil)) }
+func (c *Codebook) ID() uint64 {
+	if c.id.Load() == 0 {
+		c.id.Store(xxhash.Sum64(c.Append(nil)))
+	}
+	return c.id.Load()
+}
 
 // Append appends c's encoding to b.
 func (c *Codebook) Append(b []byte) []byte {

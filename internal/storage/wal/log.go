@@ -23,6 +23,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -51,6 +52,11 @@ type Entry struct {
 	Edits    int
 	Batch    []byte // an encoded causal.Batch
 	Note     []byte // for this replica alone; never sent
+	// Packed, unless it is nil, is Batch as Book packs it, and Follows is the hash that the batch follows.
+	// A Selection gives them for a batch that came packed and is still in memory, or that it has read from a packed block.
+	Packed  []byte
+	Book    *packed.Codebook
+	Follows causal.Hash
 	// Lost marks a hole that stands for an entry which the disk has damaged, in both streams if it was in both.
 	Lost bool
 	// Binding is set for Append, on an own entry that the replica acts on even before it is synced, as it does on a
@@ -77,6 +83,9 @@ func (e *Entry) Last() causal.Dot {
 }
 
 func (e *Entry) size() int64 { return int64(entryBytes + len(e.Batch) + len(e.Note)) }
+
+// memory is size with the packed form, which takes no more disk.
+func (e *Entry) memory() int64 { return e.size() + int64(len(e.Packed)) }
 
 // Options says where a log is and how it behaves.
 type Options struct {

@@ -36,21 +36,59 @@ type blockPacker struct {
 	batch    []byte  // the one in hand
 	// makeRoom, unless it is nil, is asked for the disk that a copy of a codebook takes, which no entry has reserved.
 	makeRoom func(bytes int) bool
+
+	// copied and packed count the batches since the codebook was chosen, or the file began.
+	copied, packed int
+	// rival is the codebook, other than the packer's, that most batches have lately come with, and lead is by how many.
+	rival *packed.Codebook
+	lead  int
+}
+
+// repaying returns about how many batches must be copied to repay the copies of a codebook in a file.
+func repaying(bookBytes int) int { return 64 + bookBytes/8 }
+
+// chooseCodebook comes before each block. It takes the codebook that most batches come with, so that they can be
+// copied. If most come with none, the packer makes its own.
+func (w *blockPacker) chooseCodebook(newFile bool) {
+	switch copying := w.copied > w.packed; {
+	case w.packer == nil:
+		w.packer = packed.NewPacker(new(packed.Codebook))
+	case w.rival != nil && w.lead >= repaying(len(w.book)):
+		w.packer, w.rival, w.lead = packed.NewPacker(w.rival), nil, 0
+	case newFile && copying && w.copied >= repaying(len(w.book)):
+	case newFile:
+		w.packer.Renew()
+	case !copying && w.packer.Wasted() > wasteFactor*len(w.book)+wasteBytesMin:
+		w.packer.Extend()
+	default:
+		return
+	}
+	w.copiesAt, w.copied, w.packed = nil, 0, 0
+}
+
+// appendBatch appends an entry's batch, after the hash that it follows.
+func (w *blockPacker) appendBatch(b []byte, e *Entry) ([]byte, error) {
+	if e.Packed != nil && e.Book.ID() == w.packer.Codebook().ID() {
+		w.copied, w.lead = w.copied+1, max(w.lead-1, 0)
+		return append(e.Follows.Append(b), e.Packed...), nil
+	}
+	switch w.packed++; {
+	case e.Packed == nil:
+		w.lead = max(w.lead-1, 0)
+	case w.lead == 0 || e.Book.ID() == w.rival.ID():
+		w.rival, w.lead = e.Book, w.lead+1
+	default:
+		w.lead--
+	}
+	start := len(b)
+	b, follows, err := w.packer.Pack(append(b, make([]byte, followsBytes)...), e.Batch)
+	follows.Append(b[:start])
+	return b, err
 }
 
 // appendHead begins the payload of a block that belongs at some place, unless that needs more room than there is.
 func (w *blockPacker) appendHead(b []byte, at place) (_ []byte, ok bool) {
-	switch {
-	case w.packer == nil:
-		w.packer = packed.NewPacker(new(packed.Codebook))
-		w.copiesAt = nil
-	case at.salt != w.salt:
-		w.packer.Renew()
-		w.copiesAt = nil
-	case w.packer.Wasted() > wasteFactor*len(w.book)+wasteBytesMin:
-		w.packer.Extend()
-		w.copiesAt = nil
-	}
+	w.chooseCodebook(at.salt != w.salt)
 	if w.salt = at.salt; w.copiesAt == nil {
 		w.book = w.packer.Codebook().Append(w.book[:0])
 	}
@@ -90,12 +128,10 @@ func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit i
 		}
 		e, batch := &entries[taken], w.batch[:0]
 		if len(e.Batch) > 0 {
-			var follows causal.Hash
 			var err error
-			if batch, follows, err = w.packer.Pack(append(batch, make([]byte, followsBytes)...), e.Batch); err != nil {
+			if batch, err = w.appendBatch(batch, e); err != nil {
 				break
 			}
-			follows.Append(batch[:0])
 		}
 		if e.twin == 0 && len(e.Note) == 0 {
 			b = codec.AppendUint(b, len(batch)<<1)
@@ -107,10 +143,14 @@ func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit i
 	return b, taken
 }
 
-// prefetchBatch brings the start of an entry's batch into the processor's cache.
+// prefetchBatch brings the start of an entry's batch into the processor's cache, in the form that is likely to be used.
 func prefetchBatch(e *Entry) {
 	const bytesMax = 256 // past which the processor sees for itself what comes next
-	prefetch.All(e.Batch[:min(len(e.Batch), bytesMax)])
+	form := e.Packed
+	if form == nil {
+		form = e.Batch
+	}
+	prefetch.All(form[:min(len(form), bytesMax)])
 }
 
 // A placedCodebook is the last that a scanner has read, and the block that it was in.
@@ -186,8 +226,8 @@ func (e packedEntry) unpack(book *packed.Codebook, plain *[]byte) (_ Entry, ok b
 		return entry, true
 	}
 	const slabBytes, headroom = 32 << 10, 1 << 10
-	if cap(*plain)-len(*plain) < len(e.batch)+headroom {
-		*plain = make([]byte, 0, max(slabBytes, len(e.batch)+headroom))
+	if cap(*plain)-len(*plain) < 2*len(e.batch)+headroom {
+		*plain = make([]byte, 0, max(slabBytes, 2*len(e.batch)+headroom))
 	}
 	r := codec.NewReader(e.batch)
 	follows, room := causal.ReadHash(r), (*plain)[len(*plain):]
@@ -197,7 +237,7 @@ func (e packedEntry) unpack(book *packed.Codebook, plain *[]byte) (_ Entry, ok b
 	} else if len(batch) <= cap(room) {
 		*plain = (*plain)[:len(*plain)+len(batch)]
 	}
-	entry.Batch = batch[:len(batch):len(batch)]
+	entry.Batch, entry.Follows = batch[:len(batch):len(batch)], follows
 	entry.First, entry.Edits, err = book.Span(r.Rest())
 	return entry, err == nil
 }

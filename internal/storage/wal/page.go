@@ -2,6 +2,7 @@ package wal
 
 import (
 	"math"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -75,7 +76,12 @@ func (p *page) entry(i int, plain *[]byte) (e Entry, ok bool) {
 	if p.book == nil {
 		return p.entries[i], true
 	}
-	e, ok = p.packedEntry(i).unpack(p.book, plain)
+	stored := p.packedEntry(i)
+	if e, ok = stored.unpack(p.book, plain); ok && !e.Hole() { // the chunk is used again, so the packed form is copied
+		at := len(*plain)
+		*plain = append(*plain, stored.batch[followsBytes:]...)
+		e.Packed, e.Book = slices.Clip((*plain)[at:]), p.book
+	}
 	e.Position = uint64(p.first) + uint64(i)
 	return e, ok
 }

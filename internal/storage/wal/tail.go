@@ -40,7 +40,7 @@ func (t *tail) add(e Entry) {
 	}
 	last := &t.chunks[len(t.chunks)-1]
 	last.entries, last.origins = append(last.entries, e), append(last.origins, e.First.Origin)
-	t.bytes, t.lastBytes = t.bytes+e.size(), t.lastBytes+e.size()
+	t.bytes, t.lastBytes = t.bytes+e.memory(), t.lastBytes+e.memory()
 }
 
 // first returns the position of the oldest entry, which is above all others if there is none.
@@ -112,7 +112,7 @@ func newestFirst(chunks []chunk) iter.Seq[*Entry] {
 func (t *tail) shrink(limit int64, position uint64) {
 	for len(t.chunks) > 0 && t.bytes > limit && t.chunks[0].first() <= position {
 		oldest := &t.chunks[0]
-		t.bytes -= oldest.entries[0].size()
+		t.bytes -= oldest.entries[0].memory()
 		if oldest.entries, oldest.origins = oldest.entries[1:], oldest.origins[1:]; len(oldest.entries) == 0 {
 			*oldest, t.chunks = chunk{}, t.chunks[1:]
 		}
