@@ -28,6 +28,9 @@ import (
 // heartbeat is a busy link's.
 const heartbeat = time.Second / 4
 
+// unsentMax bounds the batches that wait for a member's credit. The stream is then made only as fast as that comes.
+const unsentMax = 500_000
+
 // Stream is the shape of what the member is sent.
 type Stream struct {
 	Frames  int `default:"1000" help:"Frames a second, on all links together."`
@@ -112,6 +115,9 @@ func (f *Feeder) read(p *peer) error {
 	var b causal.Batch
 	for heads := map[causal.Origin]causal.Hash{}; ; {
 		kind, payload, err := wire.Receive(p.conn, wire.FrameBytesMax)
+		if err == nil && kind == wire.KindMessage {
+			err = p.hearMessage(payload)
+		}
 		if err != nil {
 			return err
 		} else if kind != wire.KindEdits {
@@ -184,7 +190,7 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 		}
 		due := time.Duration(turn) * gap
 		sleep(due - plan.Now())
-		for more {
+		for room := f.room(); more && room > 0; room-- {
 			if len(step) == 0 {
 				step, more = <-steps
 			} else if step[0].due > due {
@@ -195,12 +201,12 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 			}
 		}
 		p := writers[turn%len(writers)]
-		p.queueFrame()
+		p.queueEdits()
 		err := p.conn.Flush()
 		if plan.Now() >= beatAt {
 			beats, beatAt = beats+1, plan.Now()+heartbeat
 			for _, p := range f.peers {
-				if p.queueFrame(); beats%4 == int(p.id)%4 {
+				if p.queueEdits(); beats%4 == int(p.id)%4 {
 					p.queueSummary(protocol.Message{}, summary)
 				}
 				err = errors.Join(err, p.conn.Flush())
@@ -218,10 +224,20 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 	}
 }
 
+// room returns how many more batches may wait for credit.
+func (f *Feeder) room() int {
+	room := unsentMax
+	for _, p := range f.peers {
+		room -= len(p.unsent)
+	}
+	return room
+}
+
 // queue puts a batch in the next frame of each of its routes.
 func (f *Feeder) queue(m *made) {
 	for route := range f.Routes {
-		f.peers[1+(m.writer+route)%len(f.Origins)].add(m.encoded)
+		p := f.peers[1+(m.writer+route)%len(f.Origins)]
+		p.unsent = append(p.unsent, m)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

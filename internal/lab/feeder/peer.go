@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
@@ -21,7 +22,10 @@ import (
 // linkTimeout outlasts any pause of a member that is given more than it can take.
 const linkTimeout = time.Minute
 
-// A peer plays one neighbour. It says only as much of the protocol as keeps a link live.
+// lingerSaturated is as in protocol.Tuning.
+const lingerSaturated = 125 * time.Millisecond
+
+// A peer plays one neighbour. It says only as much of the protocol as keeps a link live, and keeps to its credit.
 type peer struct {
 	id     causal.MemberID
 	conn   *transport.Conn
@@ -32,10 +36,19 @@ type peer struct {
 	frame   []byte
 	clocks  abridge.Abridger
 	told    causal.Clock
+	unsent  []*made
+	owes    bool // as it last said
+	sentAt  time.Time
+
+	// mu guards what the member has said.
+	mu     sync.Mutex
+	credit protocol.Credit
+	status protocol.Status
 
 	// The receiver's. has is guarded by Feeder.mu.
-	decoder frame.Decoder
-	has     causal.Clock
+	decoder     frame.Decoder
+	heardClocks abridge.Abridger
+	has         causal.Clock
 }
 
 // dial opens a link to the real member, as the member whose folder is dir.
@@ -77,9 +90,31 @@ func meet(conn *transport.Conn, address string) error {
 
 // queueSummary tells of the clock, with whatever else the message has.
 func (p *peer) queueSummary(m protocol.Message, clock causal.Clock) {
-	m.Status, m.SentAt = protocol.Status{Phase: protocol.Live, Ready: true, Busy: true}, time.Since(p.opened)
 	m.Summary, p.told = &protocol.Summary{Clock: clock.Beyond(p.told).Dots()}, clock
+	p.queueMessage(m)
+}
+
+func (p *peer) queueMessage(m protocol.Message) {
+	m.Status, m.SentAt, m.Owes = protocol.Status{Phase: protocol.Live, Ready: true, Busy: true}, time.Since(p.opened), p.owes
 	p.conn.Queue(wire.KindMessage, m.Append(nil, &p.clocks))
+}
+
+// hearMessage takes in the member's status and acknowledgements.
+func (p *peer) hearMessage(payload []byte) error {
+	m, err := protocol.ParseMessage(payload, &p.heardClocks)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.status = m.Status
+	if p.credit.Obey(m.Limits); m.Receipt != nil {
+		p.credit.Hear(m.Receipt)
+	}
+	if m.Summary != nil { // for the edits that the member has asked of another peer, which goes unheeded
+		m.Delivered = append(m.Delivered, m.Summary.Clock...)
+	}
+	for _, d := range m.Delivered {
+		p.credit.Acknowledge(d)
+	}
+	return err
 }
 
 // subscribe is the first message. It asks for the edits of some members.
@@ -101,17 +136,33 @@ func (p *peer) keepAlive() {
 	}
 }
 
-// add puts a batch in the next frame.
-func (p *peer) add(encoded []byte) {
-	const frameBytes = 16 << 10 // where a live lane cuts one
-	if p.frame = p.encoder.Append(p.frame, encoded); len(p.frame) >= frameBytes {
-		p.queueFrame()
+// queueEdits queues those that there is credit for, in order. The oldest of all the peers' waits for no other, so
+// that cannot deadlock.
+func (p *peer) queueEdits() {
+	const frameBytes = 16 << 10 // where a lane cuts one
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.status.Load == protocol.Saturated && !p.owes && time.Since(p.sentAt) < lingerSaturated {
+		return
 	}
-}
-
-func (p *peer) queueFrame() {
-	if len(p.frame) > 0 {
+	for p.sentAt = time.Now(); len(p.unsent) > 0 && !p.credit.Stalled(); p.frame = p.frame[:0] {
+		for ; len(p.unsent) > 0 && len(p.frame) < frameBytes; p.unsent = p.unsent[1:] {
+			m := p.unsent[0]
+			if !p.credit.Allows(m.First.Origin) {
+				break
+			}
+			if m.First.Origin.Member() == p.id { // the member acknowledges no second route
+				p.credit.Spend(m.First, m.Last().Counter, len(m.encoded)+protocol.BatchOverhead)
+			}
+			p.frame, p.unsent[0] = p.encoder.Append(p.frame, m.encoded), nil
+		}
+		if len(p.frame) == 0 {
+			break
+		}
 		p.conn.Queue(wire.KindEdits, p.frame)
-		p.frame = p.frame[:0]
+	}
+	if owes := len(p.unsent) > 0; owes != p.owes {
+		p.owes = owes
+		p.queueMessage(protocol.Message{})
 	}
 }
