@@ -53,11 +53,12 @@ func (a *arrears) overdue() time.Duration { return a.Lag - a.unread }
 // endRound is given the durable clock, and the bytes received so far.
 func (a *arrears) endRound(clock causal.Clock, received uint64) {
 	c := a.c
-	owed, heard := causal.Clock{}, false
+	// A thin peer is late by its own line.
+	counts := func(l *link) bool { return l.ahead != nil && (!l.status.Thin || c.outlet.thin()) }
+	owed, heard := c.offered(counts, clock), false
 	a.unread = 0
 	for _, l := range c.links {
-		if l.ahead != nil && (!l.status.Thin || c.outlet.thin()) { // a thin peer is late by its own line
-			owed.Join(l.ahead.Beyond(clock))
+		if counts(l) {
 			heard = true
 			if !l.flow.starved && !l.quiet && l.delay.latest >= c.Round {
 				a.unread = max(a.unread, l.delay.latest)

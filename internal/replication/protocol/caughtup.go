@@ -91,14 +91,6 @@ func Hearsay(round, timeout time.Duration) time.Duration { return timeout + repo
 // majoritySentAt returns the latest time since which a majority have all sent a message that has arrived, given when each link
 // last brought one. The members beyond a neighbour are taken to be as late as it has said, over so many hops.
 func (c *Core) majoritySentAt(hops int, heardAt func(*link) time.Time) time.Time {
-	direct, beyond := map[causal.MemberID]int{}, map[causal.MemberID]int{}
-	for member := range c.routes.Reachable {
-		if route, _ := c.routes.To(member); member != c.Self && member == route.Via {
-			direct[route.Via]++
-		} else if member != c.Self {
-			beyond[route.Via]++
-		}
-	}
 	type group struct {
 		members int
 		sentAt  time.Time
@@ -109,8 +101,8 @@ func (c *Core) majoritySentAt(hops int, heardAt func(*link) time.Time) time.Time
 		if hops > 0 {
 			late = l.lateness[hops-1]
 		}
-		if !l.quiet {
-			groups = append(groups, group{direct[l.peer], sentAt}, group{beyond[l.peer], sentAt.Add(-late)})
+		if direct, beyond := c.routes.By(l.peer); !l.quiet {
+			groups = append(groups, group{direct, sentAt}, group{beyond, sentAt.Add(-late)})
 		}
 	}
 	slices.SortFunc(groups, func(a, b group) int { return b.sentAt.Compare(a.sentAt) })

@@ -31,8 +31,8 @@ import (
 type Replica interface {
 	// Inspect calls look with the current clock, which it must neither keep nor change.
 	Inspect(look func(causal.Clock))
-	// ClockOf returns the chosen members' part of the current clock.
-	ClockOf(chosen func(causal.MemberID) bool) causal.Clock
+	// Received returns some members' part of the current clock and of Parked, at a cost that goes by their number.
+	Received(members []causal.MemberID) (delivered, parked causal.Clock)
 	// Parked returns the last edit of each origin that has some waiting for a dependency (R3).
 	Parked() causal.Clock
 	Watermark() causal.Clock
@@ -69,6 +69,8 @@ type Core struct {
 	lookAt  time.Time
 	// crawling counts the large frames that are arriving slowly. They may well hold what this member lacks.
 	crawling int
+	// delivered counts the edits that links have brought, as they are delivered or spooled.
+	delivered uint64
 
 	nodeState NodeState
 	halted    bool
@@ -194,6 +196,11 @@ func (c *Core) tick(e Tick) {
 	}
 	c.crawling = len(e.Crawling)
 	c.hedges.tick(e.Blocked)
+	for _, b := range e.Blocked {
+		if l := c.link(c.source(b.For.Origin.Member())); l != nil && l.acks.parkedEdits > 0 {
+			c.remind(l) // others wait for an origin that it may still take to be parked
+		}
+	}
 	if c.now.Before(c.lookAt) {
 		return
 	}
@@ -206,6 +213,7 @@ func (c *Core) tick(e Tick) {
 	for _, l := range c.links {
 		c.judgeLink(l)
 		c.reviewBacklog(l)
+		c.remind(l)
 		if len(l.leaving) > 0 && !c.worthAwaiting(l) {
 			c.release(l, slices.Collect(maps.Keys(l.leaving)))
 		}

@@ -30,11 +30,15 @@ type rig struct {
 	placed map[causal.MemberID]int
 }
 
-func (r *rig) Inspect(look func(causal.Clock))                        { look(r.clock) }
-func (r *rig) ClockOf(chosen func(causal.MemberID) bool) causal.Clock { return r.clock.Of(chosen) }
-func (r *rig) Parked() causal.Clock                                   { return r.parked }
-func (r *rig) Watermark() causal.Clock                                { return nil }
-func (r *rig) Records() uint64                                        { return r.records }
+func (r *rig) Inspect(look func(causal.Clock)) { look(r.clock) }
+func (r *rig) Parked() causal.Clock            { return r.parked }
+func (r *rig) Watermark() causal.Clock         { return nil }
+func (r *rig) Records() uint64                 { return r.records }
+
+func (r *rig) Received(members []causal.MemberID) (delivered, parked causal.Clock) {
+	chosen := func(m causal.MemberID) bool { return slices.Contains(members, m) }
+	return r.clock.Of(chosen), r.parked.Of(chosen)
+}
 
 const rigMembers = 9
 

@@ -176,18 +176,38 @@ type acks struct {
 	told        causal.Clock
 	cost, taken uint64 // of all the batches that have come, and of those that have been told of
 	parked      []causal.Dot
-	due         bool
+	// parkedEdits is how many those were, and delivered what Core.delivered was then.
+	parkedEdits, delivered uint64
+	due                    bool
 }
 
-// noteApplied makes acknowledgements due. Any frame may free parked edits, and so the room of any link that waits for
-// it. And a source that a hedge has overtaken must soon know how far this member has got, or it would send it all
-// again.
-func (c *Core) noteApplied(from *link, cost int) {
-	from.acks.cost += uint64(cost)
+func (l *link) oweAcks() { l.acks.due, l.woken = true, true }
+
+// noteApplied makes acknowledgements due. Each costs both ends a packet, so their number must go by the edits, and not
+// by the frames times the links. Any frame may free other links' parked edits, and those links are told once a good
+// part of all that was parked may have gone. A source that a hedge has overtaken must soon know how far this member
+// has got, or it would send it all again.
+func (c *Core) noteApplied(from *link, e Applied) {
+	c.delivered += uint64(e.Edits - e.Duplicates)
+	if from.acks.cost += uint64(e.Cost); from.owes || from.acks.cost-from.acks.taken >= c.room()/acksPerRoom {
+		from.oweAcks()
+	}
+	var parked uint64
 	for _, l := range c.links {
-		if l.owes || l.overtaken || l == from && l.acks.cost-l.acks.taken >= c.room()/acksPerRoom {
-			l.acks.due, l.woken = true, true
+		parked += l.acks.parkedEdits
+	}
+	for _, l := range c.links {
+		freed := l.acks.parkedEdits > 0 && c.delivered-l.acks.delivered > parked/acksPerRoom
+		if l.overtaken || l.owes && freed {
+			l.oweAcks()
 		}
+	}
+}
+
+// remind makes a link's acknowledgements due if its peer waits for room, and any of that may have been freed.
+func (c *Core) remind(l *link) {
+	if l != nil && l.owes && c.delivered > l.acks.delivered {
+		l.oweAcks()
 	}
 }
 
@@ -197,13 +217,20 @@ func (c *Core) takeAcks(l *link, m *Message) {
 	if !a.due || c.repair.spooling() {
 		return
 	}
-	sends := func(member causal.MemberID) bool { return l.subscribed[member].edits }
-	parked, clock := c.Replica.Parked().Of(sends).Dots(), c.Replica.ClockOf(sends)
+	sends := make([]causal.MemberID, 0, len(l.subscribed))
+	for member, s := range l.subscribed {
+		if s.edits {
+			sends = append(sends, member)
+		}
+	}
+	clock, ends := c.Replica.Received(sends)
+	parked := ends.Dots()
 	same := slices.EqualFunc(parked, a.parked, func(a, b causal.Dot) bool { return a.Origin == b.Origin })
 	if m.Delivered = clock.Beyond(a.told).Dots(); a.cost > a.taken || !same {
 		m.Receipt = &Receipt{a.cost, parked}
 	}
 	a.told, a.taken, a.parked, a.due = clock, a.cost, parked, false
+	a.parkedEdits, a.delivered = clock.Lacks(ends), c.delivered
 }
 
 // hearAcks keeps a peer's acknowledgements for the link's writer. It reports false if they name too many origins.

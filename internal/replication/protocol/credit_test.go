@@ -52,6 +52,33 @@ func TestALinkThatWaitsForRoomIsToldOfEditsThatAnotherLinkHasFreed(t *testing.T)
 	}
 }
 
+func TestAMemberThatIsBehindAcknowledgesByItsEditsAndNotByItsFramesTimesItsLinks(t *testing.T) {
+	const frames, frameEdits = 1000, 20
+	r := newRig(t)
+	r.parked = causal.Clock{}
+	for peer := causal.MemberID(2); peer <= rigMembers; peer++ {
+		origin := causal.NewOrigin(peer, 1)
+		r.clock[origin], r.parked[origin], r.owing[peer] = 1, 10_000, true
+		r.connect(peer, Status{}, nil)
+	}
+	r.log = nil
+	for range frames {
+		for origin := range r.parked {
+			r.clock[origin] += frameEdits / uint64(len(r.parked))
+		}
+		r.step(Applied{Peer: 2, Edits: frameEdits})
+	}
+	acks := 0
+	for _, decided := range r.log {
+		if out, ok := decided.(Outbound); ok && out.Send {
+			acks++
+		}
+	}
+	if others := acks - frames; others < len(r.parked)-1 || others > frames/10 {
+		t.Errorf("the links that brought nothing were sent %d acknowledgements", others)
+	}
+}
+
 func TestAnOriginThatChangesItsSourceTakesItsParkedEditsAlong(t *testing.T) {
 	r := relayed(t)
 	r.clock[originsEdits], r.parked = 10, causal.Clock{originsEdits: 5000}

@@ -174,12 +174,15 @@ func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 
 func TestALinkLingersLongestForALivePeerWhoseEditsQueueForItsCore(t *testing.T) {
 	r := newRig(t)
-	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Thin: true}, {Load: Saturated, Behind: true},
+	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Behind: true}, {Load: Saturated, Thin: true},
 		{Load: Saturated - 1}} {
 		peer := causal.MemberID(2 + i)
 		r.connect(peer, s, nil)
-		if linger := r.Take(r.at, peer).Linger; linger > r.LingerSaturated || (linger > r.LingerMax) != (i == 0) {
+		if linger := r.Take(r.at, peer).Linger; linger > r.LingerSaturated || (linger > r.LingerMax) != (i < 2) {
 			t.Errorf("for a peer that is %+v the linger is %s", s, linger)
+		}
+		if r.NoteOwes(peer, true); r.Take(r.at, peer).Linger > r.LingerMax {
+			t.Errorf("edits that wait for the credit of a peer that is %+v have the longest linger", s)
 		}
 	}
 }

@@ -131,9 +131,10 @@ func (c *Core) receive(l *link, m *Message) {
 		l.lateUntil = c.now.Add(c.Calm)
 	}
 	l.woken = l.woken || l.status.Phase != m.Phase || l.status.Spooling != m.Spooling || l.status.Limits != m.Limits
-	if l.owes = m.Owes; l.owes {
-		l.acks.due, l.woken = true, true
+	if m.Owes && !l.owes {
+		l.oweAcks()
 	}
+	l.owes = m.Owes
 	if m.Spare && !l.status.Spare {
 		l.sparedAt = c.now
 	}
@@ -167,7 +168,7 @@ func (c *Core) applied(l *link, e Applied) {
 	l.batches, l.appliedAt, l.dropped = l.batches+e.Batches, c.now, l.dropped || e.Dropped
 	c.moves.edits += uint64(e.Edits - e.Duplicates)
 	c.hedges.count(e)
-	c.noteApplied(l, e.Cost)
+	c.noteApplied(l, e)
 }
 
 // judgeLink finds out whether a link is dead or slow. If edits are queueing here or all around,

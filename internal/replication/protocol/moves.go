@@ -63,14 +63,12 @@ func (m *moves) endRound() {
 		m.reset()
 		return
 	}
-	has, owed := c.received(), causal.Clock{}
+	has := c.received()
 	m.review(has)
 	for _, l := range c.links {
 		m.setShort(l, l.short.Beyond(has), has)
-		if c.serves(l) {
-			owed.Join(l.ahead.Beyond(has))
-		}
 	}
+	owed := c.offered(c.serves, has)
 	m.judgeProgress(has)
 	m.updateWaits(has, owed)
 	far := m.countFarBehind()

@@ -41,6 +41,8 @@ type Routes struct {
 	links  map[causal.MemberID]*upstream
 	offers map[causal.MemberID][]offer // by the member that they lead to
 	best   map[causal.MemberID]Route
+	// carried counts the best routes by each neighbour.
+	carried map[causal.MemberID]int
 	// changed is told of each member whose route changes.
 	changed func(causal.MemberID)
 	// shunned is the share of the links that the route to a member avoids, if it is narrow.
@@ -66,6 +68,7 @@ func NewRoutes(self causal.MemberID, changed func(causal.MemberID)) *Routes {
 	return &Routes{
 		self: self, changed: changed, links: map[causal.MemberID]*upstream{}, offers: map[causal.MemberID][]offer{},
 		best: map[causal.MemberID]Route{self: {Via: self}}, shunned: map[causal.MemberID]float64{},
+		carried: map[causal.MemberID]int{},
 	}
 }
 
@@ -73,6 +76,14 @@ func NewRoutes(self causal.MemberID, changed func(causal.MemberID)) *Routes {
 func (r *Routes) To(member causal.MemberID) (Route, bool) {
 	route, ok := r.best[member]
 	return route, ok
+}
+
+// By counts the members whose routes go by a neighbour: itself, and those beyond it.
+func (r *Routes) By(neighbour causal.MemberID) (direct, beyond int) {
+	if r.best[neighbour].Via == neighbour {
+		direct = 1
+	}
+	return direct, r.carried[neighbour] - direct
 }
 
 // Reachable yields every member that there is a route to, this one included.
@@ -190,10 +201,14 @@ func (r *Routes) choose(member causal.MemberID, offers []offer) {
 	switch reachable := best.Hops < Unreachable; {
 	case reachable && best != old:
 		r.best[member] = best
+		r.carried[best.Via]++
 	case !reachable && had:
 		delete(r.best, member)
 	default:
 		return
+	}
+	if had {
+		r.carried[old.Via]--
 	}
 	r.changed(member)
 }

@@ -53,13 +53,7 @@ func (c *Core) lagBehind(l *link) {
 // judgeLagging is given the round's clock, and what that has gained. A member lags once it lacks what neighbours had
 // two rounds ago of two thirds of the writers, and until it has all of the last round's of two thirds.
 func (c *Core) judgeLagging(clock, gained causal.Clock) {
-	s, owed := &c.standing, causal.Clock{}
-	for _, l := range c.links {
-		if c.serves(l) {
-			owed.Join(l.ahead)
-		}
-	}
-	owed = owed.Beyond(clock)
+	s, owed := &c.standing, c.offered(c.serves, clock)
 	writers := len(membersOf(owed, gained))
 	late := func(then causal.Clock) causal.Clock {
 		then = then.Beyond(clock)

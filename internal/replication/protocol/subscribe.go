@@ -105,7 +105,7 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 		maps.DeleteFunc(l.acks.told, func(origin causal.Origin, _ uint64) bool { return placed[origin.Member()] })
 		l.placedAt, l.acks.due = c.now, true
 		c.moves.waitAgain(func(member causal.MemberID) bool { return placed[member] && c.source(member) == l.peer })
-		m.From = c.receivedOf(func(member causal.MemberID) bool { return placed[member] }).Dots()
+		m.From = c.receivedOf(placed).Dots()
 	}
 }
 
@@ -135,12 +135,11 @@ func (c *Core) release(l *link, members []causal.MemberID) {
 	}
 }
 
-// receivedOf returns the chosen members' edits that need not be sent again.
-func (c *Core) receivedOf(chosen func(causal.MemberID) bool) causal.Clock {
-	parked := c.Replica.Parked().Of(chosen) // first, since they may be delivered meanwhile
-	has := c.Replica.ClockOf(chosen)
+// receivedOf returns some members' edits that need not be sent again.
+func (c *Core) receivedOf(members map[causal.MemberID]bool) causal.Clock {
+	has, parked := c.Replica.Received(slices.Collect(maps.Keys(members)))
 	if has.Join(parked); c.repair.spooling() {
-		has.Join(c.repair.delta.spooled().Of(chosen))
+		has.Join(c.repair.delta.spooled().Of(func(member causal.MemberID) bool { return members[member] }))
 	}
 	return has
 }

@@ -17,7 +17,8 @@ type round struct {
 	busy             bool
 	sending          int
 	linger           time.Duration
-	count            uint64 // of the rounds so far
+	count            uint64               // of the rounds so far
+	most             causal.Table[uint64] // only memory for Core.offered
 }
 
 // endRound moves the watermark, tells the links what has changed, and looks for gaps.
@@ -74,6 +75,27 @@ func (c *Core) endRound(e Round) {
 	r.past.note(c.now, e.Clock, c.BacklogSpread)
 }
 
+// offered returns what the peers of the chosen links have beyond a clock.
+func (c *Core) offered(chosen func(*link) bool, beyond causal.Clock) causal.Clock {
+	most := &c.round.most
+	most.Clear()
+	for _, l := range c.links {
+		if len(l.ahead) > 0 && chosen(l) {
+			for origin, counter := range l.ahead {
+				at := most.At(origin)
+				*at = max(*at, counter)
+			}
+		}
+	}
+	offered := causal.Clock{}
+	for origin, counter := range most.All {
+		if counter > beyond[origin] {
+			offered[origin] = counter
+		}
+	}
+	return offered
+}
+
 // stableAtLinks is stability.Round.StableAt.
 func (c *Core) stableAtLinks() map[causal.MemberID]causal.Clock {
 	stable := map[causal.MemberID]causal.Clock{}
@@ -121,9 +143,10 @@ func (c *Core) lingerOf(l *link) time.Duration {
 }
 
 // lingerTo is lingerOf for what this member sends. A peer whose edits are queueing shows none the later for a long
-// linger, and a few large frames cost it least. See journal/starved-members.md.
+// linger, and a few large frames cost it least. But edits that wait for its credit must follow that promptly.
+// See journal/starved-members.md.
 func (c *Core) lingerTo(l *link) time.Duration {
-	if s := l.status; s.Load == Saturated && s.Phase == Live && !s.Behind && !s.Thin {
+	if s := l.status; s.Load == Saturated && s.Phase == Live && !s.Thin && !l.isOwed {
 		return max(c.lingerOf(l), c.LingerSaturated/c.Linger()*c.Linger())
 	}
 	return c.lingerOf(l)
@@ -171,7 +194,7 @@ func (c *Core) hearSummary(l *link, s *Summary) {
 		}
 	}
 	c.Replica.Inspect(func(clock causal.Clock) {
-		l.ahead = l.ahead.Beyond(clock)
+		maps.DeleteFunc(l.ahead, func(origin causal.Origin, counter uint64) bool { return counter <= clock[origin] })
 		for _, d := range s.Clock {
 			if !clock.Covers(d) {
 				l.ahead.Raise(d)

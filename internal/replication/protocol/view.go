@@ -44,13 +44,9 @@ func (c *Core) Replaying() (source causal.MemberID, done, total uint64) {
 	if r := &c.repair; !c.CatchingUp() || r.delta.running || len(r.long) > 0 {
 		return 0, 0, 0
 	}
-	clock, owed, shares := c.repair.clock(), causal.Clock{}, map[causal.MemberID]uint64{}
-	for _, l := range c.links {
-		if c.serves(l) {
-			owed.Join(l.ahead)
-		}
-	}
-	for _, d := range owed.Beyond(clock).Dots() {
+	clock, shares := c.repair.clock(), map[causal.MemberID]uint64{}
+	owed := c.offered(c.serves, clock)
+	for _, d := range owed.Dots() {
 		if via := c.source(d.Origin.Member()); c.link(via) != nil {
 			if shares[via] += d.Counter - clock[d.Origin]; shares[via] > shares[source] {
 				source = via

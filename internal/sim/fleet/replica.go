@@ -166,14 +166,18 @@ func (r *replica) current() causal.Clock {
 // Inspect implements protocol.Replica, as do the next four.
 func (r *replica) Inspect(look func(causal.Clock)) { look(r.current()) }
 
-func (r *replica) ClockOf(chosen func(causal.MemberID) bool) causal.Clock {
-	clock := causal.Clock{}
-	for origin, counter := range r.has {
-		if counter > 0 && chosen(idOf(origin)) {
-			clock[originOf(origin)] = uint64(counter)
+func (r *replica) Received(members []causal.MemberID) (delivered, parked causal.Clock) {
+	delivered, parked = causal.Clock{}, causal.Clock{}
+	for _, id := range members {
+		origin := indexOf(id)
+		if r.has[origin] > 0 {
+			delivered[originOf(origin)] = uint64(r.has[origin])
+		}
+		if r.received[origin] > r.has[origin] {
+			parked[originOf(origin)] = uint64(r.received[origin])
 		}
 	}
-	return clock
+	return delivered, parked
 }
 
 func (r *replica) Parked() causal.Clock {
