@@ -27,7 +27,7 @@ func (c *call) readBody(most int) ([]byte, error) {
 	if c.r.ContentLength > int64(most) {
 		return nil, bodyTooLarge(most)
 	}
-	if c.r.ContentLength == 0 && !c.r.ProtoAtLeast(1, 1) { // net/http hides its chunks, so they look like this
+	if c.r.ContentLength == 0 && !c.r.ProtoAtLeast(1, 1) { // the server hides its chunks, so they look like this
 		return nil, badRequest.with("HTTP/1.0 has no chunks: state a Content-Length above 0, or use HTTP/1.1")
 	}
 	room := most + 1 // the spare byte finds the end, or the excess

@@ -146,7 +146,7 @@ func (c *call) dispatch() error {
 	if admission.Shed(c.r) && !c.operatorRevokes() {
 		return errShed
 	}
-	if !guarded(c.r) && c.r.ContentLength != 0 { // or net/http would read the body first, and keep a stranger's trailers
+	if !guarded(c.r) && c.r.ContentLength != 0 { // or the server would read a stranger's body first
 		c.w.Header().Set("Connection", "close")
 	}
 	if c.console != nil && (path == "/" || path == "/console" || strings.HasPrefix(path, "/console/")) {
@@ -223,7 +223,7 @@ func (c *call) match(path string) (*route, error) {
 		return nil, notFound.with("no such path; /openapi.json lists them")
 	}
 	method := c.r.Method
-	if method == http.MethodHead { // net/http drops the body
+	if method == http.MethodHead { // the server drops the body
 		method = http.MethodGet
 	}
 	for i := range candidates {

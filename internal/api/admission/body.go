@@ -1,53 +1,110 @@
 package admission
 
 import (
+	"errors"
 	"io"
 	"net/http"
-	"time"
+	"net/http/httputil"
 )
 
-// A pacedBody is a request's body that gives the client some time for each Piece.
-type pacedBody struct {
-	io.ReadCloser
-	socket  *socket
-	inPiece int
-	err     error
+// skipBytesMax is how much of an unwanted body is read to keep its connection.
+const skipBytesMax = 256 << 10
+
+var errBadTrailer = errors.New("the body's trailer is malformed or too long")
+
+// A body is a request's body, which gives the client some time for each Piece.
+// Until it has ended, only the request's worker may read the connection.
+type body struct {
+	conn      *conn
+	chunks    io.Reader // nil if the request states its length
+	left      int64     // of that length
+	awaited   bool      // the client sends nothing until it is told to continue
+	pieceLeft int
+	err       error
 }
 
-// paced returns r with a pacedBody. It is a copy, since net/http looks at the
-// original's body to decide whether the connection can be used again.
-func paced(r *http.Request, s *socket) *http.Request {
-	if s.slow.Store(false); r.Body == http.NoBody {
-		return r
+func (b *body) begin(c *conn, r *http.Request) {
+	*b = body{conn: c, left: r.ContentLength}
+	if r.ContentLength == 0 {
+		r.Body, b.err = http.NoBody, io.EOF
+		c.endRequest()
+		return
 	}
-	b, copied := &pacedBody{ReadCloser: r.Body, socket: s}, *r
-	b.beginPiece() // now, for net/http reads a body that the handler leaves
-	copied.Body = b
-	return &copied
+	if r.Body = b; r.ContentLength < 0 {
+		b.chunks = httputil.NewChunkedReader(c.in)
+	}
+	expect := r.Header["Expect"]
+	b.awaited = r.ProtoMinor > 0 && expect != nil && expect[0] != ""
 }
 
 // AllowSlowLine gives SlowStall to each Piece of r's unread body, and of its answer. It is for a known caller that cannot split either.
 func AllowSlowLine(r *http.Request) {
-	if b, ours := r.Body.(*pacedBody); ours {
-		b.socket.slow.Store(true)
-		b.beginPiece()
+	if b, ours := r.Body.(*body); ours {
+		b.conn.socket.slow.Store(true)
+		b.pieceLeft = 0
 	}
 }
 
-func (b *pacedBody) beginPiece() {
-	b.inPiece = 0
-	b.socket.SetReadDeadline(time.Now().Add(b.socket.stall())) // if the socket is closed, its next use says so
-}
+// ended reports whether the connection's next byte starts a request.
+func (b *body) ended() bool { return b.err == io.EOF }
 
-func (b *pacedBody) Read(p []byte) (n int, _ error) {
-	if b.err != nil { // a deadline set after the end would cancel the request
+func (b *body) Read(p []byte) (n int, _ error) {
+	if b.err != nil {
 		return 0, b.err
 	}
-	if b.inPiece >= Piece {
-		b.beginPiece()
+	c := b.conn
+	if b.awaited {
+		b.awaited = false
+		io.WriteString(c.stream, "HTTP/1.1 100 Continue\r\n\r\n") // if this fails, so does the read
+	}
+	if b.pieceLeft <= 0 {
+		if b.pieceLeft = Piece; b.chunks != nil || b.left > int64(c.in.Buffered()) {
+			c.allow(c.socket.stall())
+		}
 	}
 	// A chunked body waits to fill p, so p must not reach past this piece.
-	n, b.err = b.ReadCloser.Read(p[:min(len(p), Piece-b.inPiece)])
-	b.inPiece += n
+	if p = p[:min(len(p), b.pieceLeft)]; b.chunks != nil {
+		n, b.err = b.readChunks(p)
+	} else {
+		n, b.err = b.readStated(p)
+	}
+	if b.pieceLeft -= n; b.ended() {
+		c.endRequest()
+	}
 	return n, b.err
+}
+
+func (b *body) readStated(p []byte) (int, error) {
+	n, err := b.conn.in.Read(p[:min(int64(len(p)), b.left)])
+	if b.left -= int64(n); b.left == 0 {
+		return n, io.EOF
+	} else if err == io.EOF {
+		return n, io.ErrUnexpectedEOF
+	}
+	return n, err
+}
+
+// readChunks passes over the trailer, which must fit in the connection's buffer.
+func (b *body) readChunks(p []byte) (int, error) {
+	n, err := b.chunks.Read(p)
+	if err != io.EOF {
+		return n, err
+	}
+	trailer, err := b.conn.peekHead(true)
+	if err != nil || !isTrailer(trailer) {
+		return n, errBadTrailer
+	}
+	b.conn.in.Discard(len(trailer))
+	return n, io.EOF
+}
+
+// Close leaves the rest to skip.
+func (b *body) Close() error { return nil }
+
+// skip is called as the answer begins. It reads what the handler has left, if that is wanted and little.
+func (b *body) skip(wanted bool) {
+	if wanted && b.err == nil && !b.awaited && b.left <= skipBytesMax {
+		io.CopyN(io.Discard, b, skipBytesMax)
+	}
+	b.awaited = false
 }

@@ -3,26 +3,35 @@ package admission
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"container/list"
+	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"time"
 )
 
-// tlsHandshake is the first byte of a TLS connection. No HTTP method starts with it.
-const tlsHandshake = 0x16
+const (
+	// tlsHandshake is the first byte of a TLS connection. No HTTP method starts with it.
+	tlsHandshake = 0x16
+	// lingerTime is a round trip on any line.
+	lingerTime = 500 * time.Millisecond
+)
 
-// A conn is a client's connection. Its own goroutine, whose stack stays small, waits for each request and for that request's turn.
-// It then lends the connection to a worker, and touches it no more until that gives it back.
+// A conn is a client's connection. Its own goroutine, whose stack stays small, waits for each request's head and for that request's turn.
+// It then lends the connection to a worker. Once the worker has read the request, the goroutine waits for the next
+// one's first byte, and so notices a client that leaves. It touches nothing else until the worker has answered.
 type conn struct {
 	listener *listener
 	socket   *socket
 	stream   net.Conn // the socket, or TLS over it
 	in       *bufio.Reader
 	remote   string
-	returned chan next
+	requests context.Context // of each request
+	handover chan next       // from the worker: nextPeek if it reads the whole request, and then one other
 
 	// The listener's lock guards these.
 	entry         *list.Element // in one of the listener's lists; nil once it is closed
@@ -32,7 +41,10 @@ type conn struct {
 	authenticated bool      // its latest request showed a good token
 	quietSince    time.Time // when it connected, or last finished a request that had a good token
 
-	call call // that is being answered
+	// These belong to the worker, while there is one.
+	call   call // that is being answered
+	head   head // of that call, until it is parsed; a short one is still in the reader
+	worker *worker
 }
 
 // A call is how a request was admitted.
@@ -41,21 +53,25 @@ type call struct {
 	overLimit bool
 	shed      bool // it is to be refused, and has had no turn
 	counted   bool // among the listener's lobbyCalls
+	hasTurn   bool // for large headers
 }
 
-// next is what a connection's goroutine does once a worker has given the connection back.
+// next is what a worker tells a connection's goroutine to do.
 type next int
 
 const (
-	nextRequest next = iota
-	nextNothing
-	nextListen // for the client of a stream leaving
+	nextPeek    next = iota // wait for the next request's first byte, while this one is answered
+	nextRequest             // read that request
+	nextListen              // wait only for the client to leave: a Stream has the connection, and will close it
+	nextLinger              // close, though the client may still be sending
+	nextClose
 )
 
 func newConn(l *listener, raw net.Conn) *conn {
-	c := &conn{listener: l, remote: raw.RemoteAddr().String(), returned: make(chan next, 1)}
+	c := &conn{listener: l, remote: raw.RemoteAddr().String(), handover: make(chan next, 2)}
 	c.socket = newSocket(raw, l.largeHeaders, func() bool { return l.leaveLobby(c) })
 	c.stream, c.in = c.socket, bufio.NewReaderSize(c.socket, shortHeadBytes)
+	c.requests = context.WithValue(c.socket.open, connKey{}, c)
 	return c
 }
 
@@ -111,42 +127,88 @@ func (c *conn) arrived() []byte {
 }
 
 func (c *conn) serve() {
-	for first := true; c.awaitRequest(); first = false {
-		head, err := c.awaitHead(first)
-		authorization, start, end := head.authorization()
-		if c.socket.inHeaders = head == nil; err != nil || head != nil && !c.awaitTurn(authorization, head.isRead()) {
-			break
-		} else if c.call.shed && head.isPlainRead() {
-			if !c.refuseUnparsed(head) {
-				break
-			}
-			c.allow(idleLimit)
-			continue
+	then := nextRequest
+	for first := true; then == nextRequest && c.awaitRequest(); first = false {
+		then = c.exchange(first)
+	}
+	switch then {
+	case nextListen:
+		c.socket.SetReadDeadline(time.Time{})
+		c.peek()
+		return
+	case nextRequest:
+		if c.socket.missedTurn { // within the first record of TLS
+			c.refuse(nil)
+			c.linger()
 		}
-		l := loan{conn: c, headBytes: len(head)}
-		if head != nil && c.call.known {
-			// A provider's token is most of a head, and net/http would check each of its bytes twice. So it goes round that.
-			copy(head[end-start:], head[:start])
-			c.in.Discard(end - start)
-			l.headBytes, l.authorization = len(head)-(end-start), authorization
-		}
-		c.listener.workers.lend(l)
-		if then := <-c.returned; then == nextListen {
-			if _, err := c.in.Peek(1); err != nil {
-				c.socket.abandon()
-			}
-			return // the stream closes it
-		} else if then == nextNothing {
-			break
-		}
-		c.allow(idleLimit)
+	case nextLinger:
+		c.linger()
 	}
 	c.close()
+}
+
+// exchange has the request that has begun answered. If timed is set, its head already has a deadline.
+func (c *conn) exchange(timed bool) next {
+	var err error
+	if c.head, err = c.awaitHead(timed); err != nil {
+		c.refuse(err)
+		return nextLinger
+	} else if !c.awaitTurn() {
+		return nextClose
+	} else if c.call.shed && c.head.isPlainRead() {
+		return c.refuseUnparsed()
+	}
+	known := c.call.known
+	c.socket.slow.Store(false)
+	c.listener.workers.lend(c)
+	then := <-c.handover
+	if then != nextPeek {
+		return then
+	}
+	c.socket.expectHeaders(known)
+	c.peek()
+	return <-c.handover
+}
+
+// peek waits for the client's next byte. If none can come, it ends the context of the request.
+func (c *conn) peek() {
+	if _, err := c.in.Peek(1); err != nil {
+		c.socket.abandon()
+	}
+}
+
+// endRequest is called by the worker once it has read the whole request, and will read no more.
+func (c *conn) endRequest() {
+	c.socket.SetReadDeadline(time.Time{}) // an answer may take any time
+	c.handover <- nextPeek
+}
+
+// giveBack is the last thing that a worker does with a connection.
+func (c *conn) giveBack(then next) {
+	if c.worker = nil; then == nextRequest {
+		then = c.rest()
+	}
+	if then == nextClose {
+		c.stream.Close() // which ends any peek
+	}
+	c.handover <- then
+}
+
+// rest ends a call whose answer has been sent, and starts the wait for the next request if the connection may stay.
+func (c *conn) rest() next {
+	if c.endCall(); !c.listener.end(c) {
+		return nextClose
+	}
+	c.allow(idleLimit)
+	return nextRequest
 }
 
 // awaitRequest reports whether one has begun. Old clients send a spare line end after a body.
 func (c *conn) awaitRequest() bool {
 	for range len("\r\n\r\n") + 1 {
+		if c.in.Buffered() == 0 && c.socket.open.Err() != nil { // a peek has failed already
+			return false
+		}
 		if first, err := c.in.Peek(1); err != nil || first[0] != '\r' && first[0] != '\n' {
 			return err == nil
 		}
@@ -155,66 +217,121 @@ func (c *conn) awaitRequest() bool {
 	return false
 }
 
-// awaitHead returns the head of the request that has begun, and leaves it unread. It returns nil unless that is short and whole.
-func (c *conn) awaitHead(timed bool) (head, error) {
+// peekHead returns the head that the reader begins with, and leaves it unread. It returns nil if that is not short.
+func (c *conn) peekHead(timed bool) (head, error) {
+	var scanner headScanner
 	for {
-		if h, decided := findHead(c.arrived()); decided {
-			return h, nil
+		text := c.arrived()
+		if length, err := scanner.scan(text); err != nil || length > 0 {
+			return text[:length], err
 		} else if !timed {
 			c.allow(Stall)
 			timed = true
 		}
-		if _, err := c.in.Peek(c.in.Buffered() + 1); err == io.EOF {
+		if len(text) == shortHeadBytes {
 			return nil, nil
-		} else if err != nil {
+		} else if _, err := c.in.Peek(len(text) + 1); err != nil {
 			return nil, err
 		}
 	}
 }
 
+// awaitHead returns the head of the request that has begun. It leaves a short one in the reader.
+func (c *conn) awaitHead(timed bool) (head, error) {
+	text, err := c.peekHead(timed)
+	if text != nil || err != nil {
+		return text, err
+	}
+	for scanner := (headScanner{}); ; {
+		if _, err := c.in.Peek(1); err != nil {
+			return nil, err
+		}
+		taken := len(text)
+		text = append(text, c.arrived()...)
+		if length, err := scanner.scan(text); err != nil {
+			return nil, err
+		} else if length > 0 {
+			c.in.Discard(length - taken)
+			return text[:length], nil
+		}
+		c.in.Discard(len(text) - taken)
+	}
+}
+
+// takeHead returns the call's head, which lasts until the next read.
+func (c *conn) takeHead() head {
+	h := c.head
+	if c.head = nil; len(h) <= shortHeadBytes {
+		c.in.Discard(len(h))
+	}
+	return h
+}
+
 // awaitTurn is called once a request's head has come. It reports whether the request may be answered.
-func (c *conn) awaitTurn(authorization string, isRead bool) (open bool) {
+func (c *conn) awaitTurn() (open bool) {
 	l := c.listener
-	client, known := l.server.Handler.Identify(authorization)
+	if len(c.head) > shortHeadBytes && !c.socket.becomeHeavy() { // the lobby has no memory for it
+		return false
+	}
+	client, known := l.server.Handler.Identify(c.head.authorization())
 	if !l.begin(c, known, !c.socket.heavy) || !known && !l.leaveLobby(c) {
 		return false
 	}
 	shed := false
 	if known {
 		backlog := l.server.Scheduler.Backlog(client)
-		if shed = backlog > writeBacklogMax || isRead && backlog > readBacklogMax; !shed {
+		if shed = backlog > writeBacklogMax || c.head.isRead() && backlog > readBacklogMax; !shed {
 			l.server.Scheduler.Begin(client, !c.socket.heavy)
 		}
 	}
 	c.call, open = l.admit(c)
-	c.call.known, c.call.shed = known, shed
+	c.call.known, c.call.shed, c.call.hasTurn = known, shed, c.socket.endHeaders()
 	return open
 }
 
 // endCall gives back what a request held.
 func (c *conn) endCall() {
-	if c.socket.endTurn(); c.call.counted {
+	if c.call.hasTurn {
+		<-c.listener.largeHeaders
+	}
+	if c.call.counted {
 		c.listener.lobbyCalls.Give(1)
 	}
 	c.call = call{}
 }
 
-// refuseMissedTurn answers and closes a connection whose large headers got no turn. net/http would close it in silence.
-func (c *conn) refuseMissedTurn() {
-	if !c.socket.missedTurn {
-		return
+// refuse answers a request whose head cannot be used, unless it is the connection that has failed.
+func (c *conn) refuse(why error) {
+	status, isMalformed := errors.AsType[malformed](why)
+	switch {
+	case c.socket.missedTurn:
+		c.stream.Write(unavailable(c.listener.server.NoTurn, "Connection: close\r\n"))
+	case isMalformed || why == io.EOF:
+		status = cmp.Or(status, errBadRequest)
+		fmt.Fprintf(c.stream, "HTTP/1.1 %d %v\r\nContent-Type: text/plain; charset=utf-8\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%[2]v",
+			int(status), status, len(status.Error()))
+	default:
+		c.socket.Close()
 	}
-	_, err := c.stream.Write(unavailable(c.listener.server.NoTurn, "Connection: close\r\n"))
-	if err == nil { // a close with unread bytes sends a reset, which can overtake the answer
-		c.socket.CloseWrite()
-		c.allow(quietEnough)
-		io.Copy(io.Discard, c.socket.Conn)
+}
+
+// linger lets the client read an answer. A close with unread bytes sends a reset, which can overtake that.
+func (c *conn) linger() {
+	c.release()
+	c.stream.(interface{ CloseWrite() error }).CloseWrite()
+	c.allow(lingerTime)
+	io.Copy(io.Discard, c.socket.Conn)
+}
+
+// release gives back all but the connection's place.
+func (c *conn) release() {
+	if c.head = nil; c.socket.endHeaders() {
+		<-c.listener.largeHeaders
 	}
-	c.socket.Close()
+	c.endCall()
 }
 
 func (c *conn) close() {
-	c.refuseMissedTurn()
-	c.endCall()
+	c.release()
 	c.listener.remove(c)
 }

@@ -32,7 +32,7 @@ func (mirror) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		body, _ = io.ReadAll(r.Body)
 	}
 	if r.URL.Path == "/slow" {
-		time.Sleep(listenAfter) // so that it ends just as the worker begins to listen
+		time.Sleep(100 * time.Millisecond) // so that the next request, or the close, comes meanwhile
 	}
 	text := fmt.Sprint(r.Header.Get("Authorization"), " ", r.RemoteAddr, " ", r.Context().Err(), " ", string(body))
 	if r.URL.Path != "/stream" {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 // A recital is a client that sends its text, and listens to nothing.
@@ -41,7 +44,10 @@ func heard(text string, serve func(net.Listener, http.Handler)) (requests []stri
 	defer ln.Close()
 	ln.conns <- recital{unused, strings.NewReader(text), closed}
 	go serve(ln, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		request := fmt.Sprintf("%s %q %q", r.Method, r.URL.Path, r.Header)
+		if r.Header["Pragma"] != nil { // for which net/http makes up a header
+			delete(r.Header, "Cache-Control")
+		}
+		request := fmt.Sprintf("%s %q %q %d %q", r.Method, r.URL.Path, r.URL.RawQuery, r.ContentLength, r.Header)
 		if r.URL.Path == "/echo" {
 			body, err := io.ReadAll(r.Body)
 			request += fmt.Sprintf(" %q whole=%v", body, err == nil)
@@ -69,6 +75,9 @@ func FuzzWhereRequestsEnd(f *testing.F) {
 		"GET /" + head + "Authorization:\n" + bearer + "\r\n",
 		"GET /" + head + "A: b\r\n" + bearer + " c\r\n\r\n",
 		"GET / HTTP/1.0\n" + bearer + "\n",
+		"GET /a%2Fb?c=d" + head + "A: \tb \r\na:\r\nPragma: no-cache\r\n\r\n",
+		"PUT /echo" + head + "Content-Length: 1\r\nContent-Length: 1\r\n\r\nx",
+		"GET /" + head + "A: " + strings.Repeat("x", shortHeadBytes) + "\r\n\r\n",
 		bearer + "GET /" + head + "\r\n",
 	} {
 		f.Add(text + "GET /next" + head + "\r\n")
@@ -83,6 +92,38 @@ func FuzzWhereRequestsEnd(f *testing.F) {
 		})
 		if both := min(len(got), len(want)); !slices.Equal(got[:both], want[:both]) || logged.Len() > 0 {
 			t.Errorf("got  %q\nwant %q\n%s", got, want, &logged)
+		}
+	})
+}
+
+func FuzzHasControl(f *testing.F) {
+	for b := range 256 {
+		f.Add("0123456789" + string([]byte{byte(b)}) + "0123456789")
+	}
+	f.Fuzz(func(t *testing.T, value string) {
+		if hasControl(value) == httpguts.ValidHeaderFieldValue(value) {
+			t.Errorf("hasControl(%q) = %v", value, hasControl(value))
+		}
+	})
+}
+
+// The other fuzz test lets either server give up first. This one lets only ours.
+func FuzzNoHeadIsTakenThatNetHTTPRefuses(f *testing.F) {
+	f.Add("PUT /a?b HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\nConnection: close\r\n\r\n")
+	f.Add("PUT http://b/ HTTP/1.1\nHost: a\nTransfer-Encoding: chunked\n\n")
+	f.Add("GET / HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		var ours parsedRequest
+		ours.reset()
+		length, _ := new(headScanner).scan([]byte(text))
+		if length == 0 || ours.parse(head(text[:length])) != nil {
+			return
+		}
+		theirs, err := http.ReadRequest(bufio.NewReader(strings.NewReader(text[:length])))
+		if err != nil && !strings.Contains(err.Error(), "trailer") { // we ignore the names that are announced
+			t.Fatal(err)
+		} else if err == nil && (ours.ContentLength != theirs.ContentLength || theirs.Close && !ours.Close) {
+			t.Errorf("got %+v\nwant %+v", ours.Request, theirs)
 		}
 	})
 }

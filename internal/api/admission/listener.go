@@ -33,7 +33,7 @@ type listener struct {
 	running      context.Context
 	largeHeaders chan struct{}
 	lobbyCalls   *Budget // that are being answered
-	workers      *workers
+	workers      workers
 	shedAnswer   []byte
 	freed        signal.Nudge
 
@@ -44,7 +44,7 @@ type listener struct {
 
 func newListener(running context.Context, s Server) *listener {
 	return &listener{
-		server: s, running: running, freed: signal.NewNudge(), workers: newWorkers(), shedAnswer: unavailable(s.Shed, ""),
+		server: s, running: running, freed: signal.NewNudge(), shedAnswer: unavailable(s.Shed, ""),
 		largeHeaders: make(chan struct{}, s.LargeHeaders), lobbyCalls: NewBudget(int64(s.Connections)),
 	}
 }

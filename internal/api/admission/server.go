@@ -46,9 +46,13 @@ type Scheduler interface {
 	Backlog(client string) time.Duration
 }
 
-// A Server is an [http.Server] over a bounded number of connections. It does not speak HTTP/2, so that
-// bounding connections also bounds requests. net/http would keep a handler's stack and buffers for every connection,
-// so it is lent each only while a request is answered. See journal/lobby.md.
+// A Server serves HTTP/1.1 over a bounded number of connections. It does not speak HTTP/2, so that
+// bounding connections also bounds requests. See journal/lobby.md and journal/own-http.md.
+//
+// Its handler sees what an [http.Server] would show it, except that:
+//   - the request and its headers are used again once the handler has returned, unless it has opened a [Stream];
+//   - the request's context is the connection's, so it ends when the client leaves and not when the handler returns; and
+//   - there are no trailers, no 1xx answers, and no hijacking.
 type Server struct {
 	Handler         Handler
 	Scheduler       Scheduler   // gives known clients their turns; may be nil
@@ -73,30 +77,12 @@ func (s Server) Serve(ctx context.Context, ln net.Listener) error {
 	running, stop := context.WithCancel(ctx)
 	l := newListener(running, s)
 	defer l.workers.stop()
-	server := &http.Server{
-		Handler: http.HandlerFunc(func(answer http.ResponseWriter, r *http.Request) {
-			w, _ := workerOf(r)
-			w.serve(answer, r)
-		}),
-		ReadHeaderTimeout:            Stall,
-		IdleTimeout:                  idleLimit,
-		MaxHeaderBytes:               HeaderBytesMax,
-		DisableGeneralOptionsHandler: true,
-		ErrorLog:                     slog.NewLogLogger(s.Logger.Handler(), slog.LevelError),
-		ConnState:                    func(w net.Conn, state http.ConnState) { w.(*worker).enter(state) },
-		ConnContext: func(ctx context.Context, w net.Conn) context.Context {
-			return context.WithValue(ctx, workerKey{}, w)
-		},
-	}
-	go server.Serve(l.workers) // until they stop
 	context.AfterFunc(running, func() { ln.Close() })
 	err := l.accept(ln)
 	if running.Err() != nil {
 		err = nil
 	}
 	stop()
-	l.evictAll(false)                  // first, or net/http would close them, and wait for TLS to say goodbye
-	server.SetKeepAlivesEnabled(false) // the answers in progress say that they are the last
 	l.drain(grace)
 	return err
 }

@@ -382,7 +382,7 @@ func TestLargeHeadersTakeTurns(t *testing.T) {
 	})
 }
 
-// A line of four bytes costs net/http a hundred, so a bound on bytes alone bounds too little.
+// A line of four bytes costs a header map a hundred, so a bound on bytes alone bounds too little.
 func TestHeadersAreBoundedInLinesToo(t *testing.T) {
 	lines := func(n int) string { return "GET / HTTP/1.1\r\nHost: a\r\n" + strings.Repeat("a:\n", n-1) + "\r\n" }
 	withSite(t, func(t *testing.T, s *site) {
@@ -397,17 +397,20 @@ func TestHeadersAreBoundedInLinesToo(t *testing.T) {
 	})
 }
 
-func TestEachTrailerThatIsAnnouncedCountsAsALine(t *testing.T) {
-	for header, want := range map[string]int{
-		"Trailer: a, b": 200,
-		"Trailer: a\r\nOther: " + strings.Repeat("a,", 3700): 200,
-		"Trailer: " + strings.Repeat("a,", 1000):             400,
-		"tRAILER:" + strings.Repeat("a,", 3700):              400,
-		"Trailer: a\r\n\t" + strings.Repeat(",a", 3700):      400,
+// Announced names cost nothing, since the server keeps no trailer.
+func TestATrailerIsBoundedAsAShortHeadIs(t *testing.T) {
+	head := "PUT /upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\nTrailer: " + strings.Repeat("a,", 3700)
+	for trailer, want := range map[string]int{
+		"": 200,
+		strings.Repeat("a: 1\r\n", headerLinesMax):           200,
+		strings.Repeat("a: 1\r\n", 2*headerLinesMax):         400,
+		"a: " + strings.Repeat("1", shortHeadBytes) + "\r\n": 400,
+		"a: 1\n":             400,
+		"GET / HTTP/1.1\r\n": 400,
 	} {
 		withSite(t, func(t *testing.T, s *site) {
-			if got := s.send("PUT /upload HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n" + header + "\r\n\r\n0\r\n\r\n").status(); got != want {
-				t.Errorf("%.30q got %d, want %d", header, got, want)
+			if got := s.send(head + "\r\n\r\n0\r\n" + trailer + "\r\n").status(); got != want {
+				t.Errorf("%.30q got %d, want %d", trailer, got, want)
 			}
 		})
 	}

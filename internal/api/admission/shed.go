@@ -19,8 +19,8 @@ const (
 // Shed reports whether the request should be refused at once, because of the calls that wait before it.
 // Such a request has had no turn.
 func Shed(r *http.Request) bool {
-	w, ours := workerOf(r)
-	return ours && w.conn.Load().call.shed
+	c, ours := connOf(r)
+	return ours && c.call.shed
 }
 
 // unavailable returns a whole 503 answer, with any further header lines.
@@ -29,22 +29,22 @@ func unavailable(problem []byte, headers string) []byte {
 		"Content-Type: application/problem+json\r\nContent-Length: %d\r\n\r\n%s", headers, len(problem), problem)
 }
 
-// refuseUnparsed answers a request that is to be shed, and is nothing but its head, without net/http. That takes a
-// fraction of the time, which matters when refusals outnumber calls. It reports whether the connection may stay.
-func (c *conn) refuseUnparsed(h head) bool {
-	l := c.listener
-	c.in.Discard(len(h))
-	l.server.Handler.CountShed()
-	_, err := c.stream.Write(l.shedAnswer)
-	c.endCall()
+// refuseUnparsed answers a request that is to be shed, and is nothing but its head, without a worker.
+// That takes a fraction of the time, which matters when refusals outnumber calls.
+func (c *conn) refuseUnparsed() next {
+	c.takeHead()
+	c.listener.server.Handler.CountShed()
+	if _, err := c.stream.Write(c.listener.shedAnswer); err != nil {
+		return nextClose
+	}
 	c.socket.expectHeaders(true)
-	return l.end(c) && err == nil
+	return c.rest()
 }
 
 func (h head) isRead() bool { return bytes.HasPrefix(h, []byte("GET ")) }
 
 // isPlainRead reports whether a head is surely that of a whole GET whose connection stays open, and whose answer needs
-// no header for a browser. If it is in any doubt, net/http must judge the request.
+// no header for a browser. If it is in any doubt, the request must be parsed.
 func (h head) isPlainRead() bool {
 	request, headers, _ := bytes.Cut(h, []byte("\n"))
 	if !h.isRead() || !bytes.HasSuffix(request, []byte(" HTTP/1.1\r")) {

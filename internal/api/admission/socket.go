@@ -13,7 +13,7 @@ const (
 	// understood: a token, and a context of a few hundred siblings.
 	usualHeaderBytes = 24 << 10
 	// strangerHeaderBytes is the same, with a TLS handshake, for one whose last request showed no token.
-	// Reading it takes net/http several times as much, and every connection may be a stranger's.
+	// Parsing it takes several times as much, and every connection may be a stranger's.
 	strangerHeaderBytes = 12 << 10
 	// lightBytes is the most that a connection in the lobby may send for one request. TLS keeps its largest buffer for good.
 	lightBytes = 6 << 10
@@ -37,7 +37,7 @@ type socket struct {
 	freeBytes  int // of headers, before it needs a turn
 
 	requestBytes int
-	heavy        bool        // some request has been over lightBytes, or a worker has kept it
+	heavy        bool        // some request has been over lightBytes, or has had a long head
 	awaitPlace   func() bool // is called when it becomes heavy
 }
 
@@ -98,11 +98,10 @@ func (s *socket) takeTurn() error {
 	}
 }
 
-func (s *socket) endTurn() {
-	if s.hasTurn {
-		s.hasTurn = false
-		<-s.turns
-	}
+// endHeaders reports whether the headers took a turn, which is then the caller's to give back.
+func (s *socket) endHeaders() (hadTurn bool) {
+	hadTurn, s.hasTurn, s.inHeaders = s.hasTurn, false, false
+	return hadTurn
 }
 
 // stall returns how long one Piece of a body may take.

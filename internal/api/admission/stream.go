@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
-	"runtime/debug"
 )
 
 // A Stream is the rest of an answer that mostly waits. It has neither a worker nor a place, so streams need a bound of their own.
@@ -21,21 +20,18 @@ type Stream struct {
 // OpenStream sends an answer's headers. The handler must then use w no more, and must call Run as the last thing that it does.
 func OpenStream(w http.ResponseWriter, r *http.Request) *Stream {
 	w.Header().Set("Connection", "close")
-	control := http.NewResponseController(w)
-	control.Flush() // if this fails, so does the next write
-	s := &Stream{other: w}
-	if worker, ours := workerOf(r); !ours {
+	http.NewResponseController(w).Flush() // if this fails, so does the next write
+	c, ours := connOf(r)
+	if !ours {
+		s := &Stream{other: w}
 		s.ctx, s.cancel = context.WithCancel(r.Context())
-	} else if _, _, err := control.Hijack(); err != nil {
-		panic(http.ErrAbortHandler)
-	} else {
-		c := worker.conn.Load()
-		s = &Stream{conn: c, chunked: r.ProtoAtLeast(1, 1)}
-		s.ctx, s.cancel = c.listener.untilStop(c.socket.open)
-		c.endCall()
-		c.listener.hostStream(c)
-		worker.giveBack(nextListen)
+		return s
 	}
+	s := &Stream{conn: c, chunked: c.worker.response.chunked}
+	s.ctx, s.cancel = c.listener.untilStop(c.socket.open)
+	c.worker.streams = true
+	c.endCall()
+	c.listener.hostStream(c)
 	return s
 }
 
@@ -74,8 +70,8 @@ func (s *Stream) Run(step func() (more bool)) {
 func (s *Stream) take(step func() bool) {
 	c, more := s.conn, false
 	defer func() {
-		if cause := recover(); cause != nil && cause != http.ErrAbortHandler {
-			c.listener.server.Logger.Error("a stream panicked", "client", c.remote, "cause", cause, "stack", string(debug.Stack()))
+		if cause := recover(); cause != nil {
+			c.logPanic(cause)
 		}
 		if !more {
 			s.cancel()

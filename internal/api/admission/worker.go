@@ -1,219 +1,123 @@
 package admission
 
 import (
-	"errors"
-	"io"
-	"net"
 	"net/http"
-	"os"
-	"sync/atomic"
-	"time"
-
-	"depotledger.example/depot/internal/signal"
+	"runtime/debug"
+	"sync"
 )
 
-// linesAhead bounds the lines of one read, and so those that net/http has
-// taken in ahead of the request that they belong to.
-const linesAhead = 24
+// idleWorkersMax is about how many writes share a sync on a full core.
+const idleWorkersMax = 256
 
-// listenAfter is how long a call lasts before it is worth noticing that its client has left.
-const listenAfter = 100 * time.Millisecond
-
-var errTooManyLines = errors.New("the headers have too many lines")
-
-// A loan is a connection on which a request has begun.
-type loan struct {
-	conn          *conn
-	headBytes     int    // zero unless the head is short, and has had its turn
-	authorization string // that header, if it has been taken out of the head
-}
-
-// A worker is what [http.Server] takes for a connection, and keeps a handler's stack and buffers for. It carries one request
-// of one client after another.
-//
-// No byte of one client's may be taken for another's. So net/http is given just the head, and then just as many bytes as it has
-// itself found the body to have, and the worker moves on only once net/http has read them all and is idle. Where a request's end
-// cannot be known in that way, because its head is long or its body is in chunks, the worker keeps the connection and ends with it.
+// A worker is a goroutine that answers one client's request after another's. A handler needs a stack and buffers
+// ten times as large as a connection that waits, so connections borrow them.
 type worker struct {
-	pool  *workers
-	loans chan loan
-	conn  atomic.Pointer[conn] // nil between loans
-
-	authorization string // the loan's, until its first request has it
-
-	kept      bool
-	started   bool  // the loan's first request has been parsed
-	needsTurn bool  // the request has not had one in the lobby
-	left      int64 // that net/http may read, unless the connection is kept
-	lines     int   // of the head that is being read, if it is kept
-	counter   lineCounter
-	failed    bool // net/http has seen a read fail, and so has ended the context of all further requests
-	// mayListen says that net/http has yet to make its one read, of one byte, by which it notices a client that leaves.
-	// It is not given that byte, which would be the next request's.
-	mayListen   bool
-	patience    *time.Timer
-	interrupted signal.Nudge // by a deadline that has passed
+	loans    chan *conn
+	request  *parsedRequest
+	body     body
+	response response
+	streams  bool // the handler has passed the connection to a Stream
 }
 
-func newWorker(pool *workers) *worker {
-	return &worker{pool: pool, loans: make(chan loan, 1), patience: time.NewTimer(0), interrupted: signal.NewNudge()}
+// workers is the pool of idle workers. The one that finished last goes first, since its memory is likeliest to be in the cache.
+type workers struct {
+	mu      sync.Mutex
+	idle    []*worker
+	stopped bool
 }
 
-func (w *worker) begin(l loan) {
-	select {
-	case <-w.interrupted: // for the last loan
-	default:
+// lend has a worker answer a connection's request. It does not wait.
+func (p *workers) lend(c *conn) {
+	if w := p.takeIdle(); w != nil {
+		w.loans <- c
+	} else {
+		go p.work(c)
 	}
-	w.conn.Store(l.conn)
-	w.started, w.mayListen, w.left, w.authorization = false, false, int64(l.headBytes), l.authorization
 }
 
-// keep reports whether the connection has the place that it now needs.
-func (w *worker) keep(c *conn) bool {
-	w.kept = true
-	return c.socket.becomeHeavy()
+func (p *workers) takeIdle() (w *worker) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		w, p.idle = p.idle[last], p.idle[:last]
+	}
+	return w
 }
 
-func (w *worker) Read(p []byte) (n int, err error) {
-	c := w.conn.Load()
-	if c == nil {
-		l, wanted := <-w.loans
-		if !wanted {
-			return 0, io.EOF
+func (p *workers) work(c *conn) {
+	w := &worker{loans: make(chan *conn, 1), request: new(parsedRequest)}
+	for w.forget(); c != nil; c = <-w.loans {
+		c.worker = w
+		then := w.answer(c)
+		w.forget()
+		if c.giveBack(then); !p.rest(w) {
+			return
 		}
-		w.begin(l)
-		c = l.conn
 	}
-	switch {
-	case w.left > 0:
-		n, err = c.in.Read(p[:min(int64(len(p)), w.left)])
-		w.left -= int64(n)
-	case w.mayListen && len(p) == 1 && !w.kept:
-		w.mayListen = false
-		if err = w.listen(c); errors.Is(err, os.ErrDeadlineExceeded) {
-			return 0, err
-		}
-	case w.kept:
-		n, err = w.readKept(c, p)
-	case w.keep(c):
-		if w.started { // net/http is skipping the body of a request that it has refused by itself
-			c.allow(Stall)
-		}
-		n, err = w.readKept(c, p)
-	default:
-		err = io.EOF
-	}
-	if err != nil {
-		w.failed = true
-		c.refuseMissedTurn()
-	}
-	return n, err
 }
 
-// listen returns nil once the next request has begun. Most calls end before it has touched the socket.
-func (w *worker) listen(c *conn) error {
-	w.patience.Reset(listenAfter)
-	defer w.patience.Stop()
-	select {
-	case <-w.interrupted:
-		return os.ErrDeadlineExceeded
-	case <-w.patience.C:
+// rest keeps a worker for the next loan, and reports whether it is wanted.
+func (p *workers) rest(w *worker) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stopped || len(p.idle) == idleWorkersMax {
+		return false
 	}
-	_, err := c.in.Peek(1)
-	return err
+	p.idle = append(p.idle, w)
+	return true
 }
 
-// readKept bounds the lines of each head.
-func (w *worker) readKept(c *conn, p []byte) (int, error) {
-	if c.socket.inHeaders && w.lines > headerLinesMax+linesAhead {
-		return 0, errTooManyLines
-	} else if _, err := c.in.Peek(1); err != nil {
-		return 0, err
+// stop ends the idle workers now, and the others once they have answered.
+func (p *workers) stop() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, w := range p.idle {
+		close(w.loans)
 	}
-	n, lines := w.counter.first(c.arrived()[:min(len(p), c.in.Buffered())], linesAhead)
-	w.lines += lines
-	return c.in.Read(p[:n])
+	p.idle, p.stopped = nil, true
 }
 
-// serve is given each request that net/http has read from the worker.
-func (w *worker) serve(answer http.ResponseWriter, r *http.Request) {
-	c := w.conn.Load()
-	if w.authorization != "" {
-		r.Header["Authorization"] = append([]string{w.authorization}, r.Header["Authorization"]...)
+// forget leaves the worker with nothing of its last client's.
+func (w *worker) forget() {
+	if w.streams { // which still needs its request
+		w.request, w.streams = new(parsedRequest), false
 	}
-	if r.ContentLength > 0 && !w.kept {
-		w.left = r.ContentLength
-	}
-	admitted := (r.ContentLength >= 0 || w.keep(c)) &&
-		(!w.needsTurn || c.awaitTurn(r.Header.Get("Authorization"), r.Method == http.MethodGet))
-	if !admitted || c.socket.open.Err() != nil { // it was displaced, or the server is stopping
-		panic(http.ErrAbortHandler)
-	}
-	if len(r.Method)+len(r.RequestURI) > strangerHeaderBytes { // net/http keeps a connection's last request line while it is idle
-		answer.Header().Set("Connection", "close")
-	}
+	w.request.reset()
+	w.response.reset()
+	w.body = body{}
+}
+
+// answer serves the request whose head c has found.
+func (w *worker) answer(c *conn) (then next) {
+	r := &w.request.Request
+	*r = *r.WithContext(c.requests)
 	r.RemoteAddr = c.remote
-	c.listener.server.Handler.ServeHTTP(answer, paced(r, c.socket))
-}
-
-// enter follows net/http's state. It runs on the worker's goroutine, between reads.
-func (w *worker) enter(state http.ConnState) {
-	c := w.conn.Load()
-	switch {
-	case c == nil:
-	case state == http.StateActive:
-		w.started, w.mayListen, w.failed = true, true, w.failed || w.left > 0
-		w.needsTurn, c.socket.inHeaders = c.socket.inHeaders, false
-		c.socket.SetReadDeadline(time.Time{})
-	case state == http.StateIdle:
-		w.authorization = ""
-		c.endCall()
-		c.socket.expectHeaders(c.authenticated)
-		if w.lines = 0; !c.listener.end(c) || !w.kept && (w.failed || w.left > 0) {
-			c.socket.Close()
-		} else if !w.kept {
-			w.giveBack(nextRequest)
-			w.pool.rest(w)
+	if err := w.request.parse(c.takeHead()); err != nil {
+		c.refuse(err)
+		return nextLinger
+	}
+	w.body.begin(c, r)
+	w.response.progress = progress{conn: c, request: r, body: &w.body}
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.logPanic(cause)
+			then = nextClose
 		}
-	case state == http.StateClosed:
-		close(w.loans) // net/http may yet begin to listen
-		w.giveBack(nextNothing)
+	}()
+	c.listener.server.Handler.ServeHTTP(&w.response, r)
+	switch {
+	case w.streams:
+		return nextListen
+	case w.response.finish():
+		return nextRequest
+	case !w.body.ended():
+		return nextLinger
 	}
+	return nextClose
 }
 
-func (w *worker) giveBack(then next) { w.conn.Swap(nil).returned <- then }
-
-func (w *worker) Write(p []byte) (int, error) {
-	if c := w.conn.Load(); c != nil {
-		return c.stream.Write(p)
+func (c *conn) logPanic(cause any) {
+	if cause != http.ErrAbortHandler {
+		c.listener.server.Logger.Error("a handler panicked", "client", c.remote, "cause", cause, "stack", string(debug.Stack()))
 	}
-	return 0, net.ErrClosed
-}
-
-// SetReadDeadline leaves a loan's first head the deadline that it came with.
-func (w *worker) SetReadDeadline(t time.Time) error {
-	c := w.conn.Load()
-	if c == nil || !w.started {
-		return nil
-	} else if !t.IsZero() && time.Until(t) <= 0 {
-		w.interrupted.Send()
-	}
-	return c.socket.SetReadDeadline(t)
-}
-
-func (w *worker) SetDeadline(t time.Time) error    { return w.SetReadDeadline(t) }
-func (w *worker) SetWriteDeadline(time.Time) error { return nil } // the socket sets its own
-func (w *worker) LocalAddr() net.Addr              { return w.pool.Addr() }
-func (w *worker) RemoteAddr() net.Addr             { return w.pool.Addr() }
-
-// CloseWrite lets net/http end an answer to a request that it has not read to its end.
-func (w *worker) CloseWrite() error {
-	return w.conn.Load().stream.(interface{ CloseWrite() error }).CloseWrite()
-}
-
-func (w *worker) Close() error {
-	if c := w.conn.Load(); c != nil {
-		return c.stream.Close()
-	}
-	return nil
 }
