@@ -35,7 +35,7 @@ func (db *DB) WriteBatch(ctx context.Context, arrived timegap.Gaps, b *causal.Ba
 	// A write that was drafted under a key's lock must be this origin's next edit
 	// of the key, or the context of its answer would cover this batch's too.
 	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
-		if err := db.wideKeys.lock(ctx, key); err != nil {
+		if err := db.wideKeys.lock(ctx, key, toWrite); err != nil {
 			return err
 		}
 		defer db.wideKeys.unlock(key)

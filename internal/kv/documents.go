@@ -151,10 +151,11 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 	bytes := documentBytes(record)
 	small := bytes <= SmallDocumentBytes
 	if !small {
-		if err := d.db.lockToRead(ctx, key, how); err != nil {
+		unlock, err := d.db.lockToRead(ctx, key, how)
+		if err != nil {
 			return Item{}, err
 		}
-		defer d.db.wideKeys.unlock(key)
+		defer unlock()
 	} else if bytes > tinyDocumentBytes {
 		if err := d.small.Acquire(ctx, 1); err != nil {
 			return Item{}, err

@@ -14,12 +14,16 @@ const (
 	WaitersMin      = waitersMin
 	TurnsMax        = turnsMax
 	LongKey         = longKey
+
+	WritesForEachRead = writesForEachRead
 )
 
-func (db *DB) RetryLookups() *semaphore.Weighted             { return db.retryLookups }
-func (db *DB) LargeMerges() *semaphore.Weighted              { return db.documents.large }
-func (db *DB) LockKey(ctx context.Context, key string) error { return db.wideKeys.lock(ctx, key) }
-func (db *DB) UnlockKey(key string)                          { db.wideKeys.unlock(key) }
+func (db *DB) RetryLookups() *semaphore.Weighted { return db.retryLookups }
+func (db *DB) LargeMerges() *semaphore.Weighted  { return db.documents.large }
+func (db *DB) LockKey(ctx context.Context, key string) error {
+	return db.wideKeys.lock(ctx, key, toWrite)
+}
+func (db *DB) UnlockKey(key string) { db.wideKeys.unlock(key) }
 
 func (db *DB) ForgetShapes() {
 	for i := range db.shapes.reads {

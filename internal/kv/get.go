@@ -33,10 +33,16 @@ func (db *DB) ReadWatched(ctx context.Context, key string, withContext bool) (it
 }
 
 func (db *DB) readItem(ctx context.Context, key string, withContext bool, how reading) (item Item, position uint64, err error) {
+	if !how.locked && db.wideKeys.awaitedToRead(key) { // so that a call which is refused has cost little
+		return db.readDear(ctx, key, withContext, how)
+	}
 	at := db.eng.Moment()
 	record, err := db.shapes.readAndRemember(key, at)
 	if err != nil {
 		return Item{}, 0, err
+	} else if !how.locked && dear(key, record) {
+		record.Close()
+		return db.readDear(ctx, key, withContext, how)
 	}
 	var frontier *causal.Frontier
 	if withContext {
@@ -48,4 +54,18 @@ func (db *DB) readItem(ctx context.Context, key string, withContext bool, how re
 	how.at, how.frontier = &at, frontier
 	item, err = db.item(ctx, key, record, how)
 	return item, position, err
+}
+
+// readDear reads a record once it has its key's lock, so that it shows the writes which went before it.
+// It keeps the lock until the core's next turn, so the key's other callers wait while other keys' are served.
+func (db *DB) readDear(ctx context.Context, key string, withContext bool, how reading) (Item, uint64, error) {
+	unlock, err := db.lockToRead(ctx, key, how)
+	if err != nil {
+		return Item{}, 0, err
+	}
+	defer unlock()
+	pace := db.Pace()
+	defer pace.Yield()
+	how.locked = true
+	return db.readItem(ctx, key, withContext, how)
 }

@@ -207,6 +207,7 @@ type reading struct {
 	frontier    *causal.Frontier // as frontierFor gives it, unless no context is wanted
 	at          *engine.Moment   // before the record was read, if a write may follow
 	watched     bool             // by a watch, whose number the API bounds
+	locked      bool             // its reader has the key's lock
 }
 
 // readHeads notes the versions that the item's context covers, and those that it leaves out. Tombstones
@@ -250,10 +251,11 @@ func (db *DB) item(ctx context.Context, key string, record store.Record, how rea
 	}
 	stored, _ := record.Size()
 	if stored > heavyBytes {
-		if err := db.lockToRead(ctx, key, how); err != nil {
+		unlock, err := db.lockToRead(ctx, key, how)
+		if err != nil {
 			return Item{}, err
 		}
-		defer db.wideKeys.unlock(key)
+		defer unlock()
 	}
 	item = Item{Key: key, frontier: how.frontier}
 	if err := item.readHeads(record); err != nil {

@@ -3,30 +3,50 @@ package kv
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
-	"golang.org/x/sync/semaphore"
-
+	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/storage/store"
 )
 
-// waiterMemoryShare lets 64 calls wait for one key at 1 GiB, which is a
-// quarter of the reads that the API admits. So one key cannot take every place there.
+// waiterMemoryShare lets 64 reads wait for one key at 1 GiB, which is a quarter of those that the API admits,
+// and as many writes. So one key cannot take every place there.
 const waiterMemoryShare, waitersMin = 16 << 20, 8
 
-// keyLocks make the calls that go through one wide record do so one at a time. That is slow
+// A record is crowded if it has over crowdVersionsMin versions, and they come to over crowdBytes, with versionBytes for the work
+// on each. It then takes more than a slice of the core to read.
+const crowdVersionsMin, crowdBytes, versionBytes = 16, 12 << 10, 64
+
+// writesForEachRead is how many writes of a key may go before a read that waits for it.
+//
+// Each edit that has read a record and has yet to write it will leave a sibling, and every call pays for every sibling.
+// If a burst's reads went first, the record would grow so dear that the usual load kept it so.
+// With more writes than reads, those edits become few, and the next one merges their siblings. See journal/hot-record-bursts.md.
+const writesForEachRead = 2
+
+// An intent is what a call takes a key's lock for.
+type intent int
+
+const (
+	toRead intent = iota
+	toWrite
+)
+
+// keyLocks make the calls that go through one wide or crowded record do so one at a time. That is slow
 // work, which is done without the replica's write lock, and so holds up no other key (R19).
 // Whoever has the write lock must not wait for one of these.
 type keyLocks struct {
-	waitersMax int
+	waitersMax int // with each intent
 
 	mu    sync.Mutex
-	locks map[string]*keyLock
+	locks map[string]*keyLock // that are held
 }
 
 type keyLock struct {
-	held  *semaphore.Weighted
-	users int
+	waiters [toWrite + 1][]chan struct{} // by intent; each is closed when it is given the lock
+	writes  int                          // that have gone since a read did
 }
 
 func newKeyLocks(memory int64) *keyLocks {
@@ -34,35 +54,62 @@ func newKeyLocks(memory int64) *keyLocks {
 }
 
 // lock must be followed by unlock, unless it fails. Several are taken in the order of their keys.
-func (k *keyLocks) lock(ctx context.Context, key string) error {
+func (k *keyLocks) lock(ctx context.Context, key string, why intent) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	k.mu.Lock()
 	l := k.locks[key]
 	if l == nil {
-		l = &keyLock{held: semaphore.NewWeighted(1)}
-		k.locks[key] = l
-	}
-	if l.users > k.waitersMax {
+		k.locks[key] = new(keyLock)
 		k.mu.Unlock()
-		return fmt.Errorf("%w: too many calls are waiting for one large record", engine.ErrOverloaded)
+		return nil
+	} else if len(l.waiters[why]) >= k.waitersMax {
+		k.mu.Unlock()
+		return errKeyBusy
 	}
-	l.users++
+	given := make(chan struct{})
+	l.waiters[why] = append(l.waiters[why], given)
 	k.mu.Unlock()
-	err := l.held.Acquire(ctx, 1)
-	if err != nil {
-		k.leave(key)
+	select {
+	case <-given:
+		return nil
+	case <-ctx.Done():
 	}
-	return err
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if i := slices.Index(l.waiters[why], given); i >= 0 {
+		l.waiters[why] = slices.Delete(l.waiters[why], i, i+1)
+	} else {
+		k.passOn(key)
+	}
+	return ctx.Err()
 }
 
-// lockToRead takes a key's lock. Watches first queue by themselves, so that any number of them take one of its places.
-func (db *DB) lockToRead(ctx context.Context, key string, how reading) error {
-	if how.watched {
-		if err := db.watchedKeys.lock(ctx, key); err != nil {
-			return err
-		}
-		defer db.watchedKeys.unlock(key)
+var errKeyBusy = fmt.Errorf("%w: too many calls are waiting for one large record", engine.ErrOverloaded)
+
+func (k *keyLocks) unlock(key string) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.passOn(key)
+}
+
+// passOn gives a key's lock to its next waiter, or frees it. It needs mu.
+func (k *keyLocks) passOn(key string) {
+	l := k.locks[key]
+	reads, writes := len(l.waiters[toRead]), len(l.waiters[toWrite])
+	next := toRead
+	switch {
+	case reads+writes == 0:
+		delete(k.locks, key)
+		return
+	case reads == 0 || writes > 0 && l.writes < writesForEachRead:
+		next, l.writes = toWrite, l.writes+1
+	default:
+		l.writes = 0
 	}
-	return db.wideKeys.lock(ctx, key)
+	close(l.waiters[next][0])
+	l.waiters[next] = l.waiters[next][1:]
 }
 
 // busy reports whether any call has key's lock, or is waiting for it.
@@ -72,14 +119,45 @@ func (k *keyLocks) busy(key string) bool {
 	return k.locks[key] != nil
 }
 
-func (k *keyLocks) unlock(key string) { k.leave(key).held.Release(1) }
+// lockToRead takes a key's lock, unless the reader has it, and returns what gives it back.
+// Watches first queue by themselves, so that any number of them take one of its places.
+func (db *DB) lockToRead(ctx context.Context, key string, how reading) (unlock func(), _ error) {
+	if how.locked {
+		return func() {}, nil
+	} else if how.watched {
+		if err := db.watchedKeys.lock(ctx, key, toRead); err != nil {
+			return nil, err
+		}
+		defer db.watchedKeys.unlock(key)
+	}
+	if err := db.wideKeys.lock(ctx, key, toRead); err != nil {
+		return nil, err
+	}
+	return func() { db.wideKeys.unlock(key) }, nil
+}
 
-func (k *keyLocks) leave(key string) *keyLock {
+// awaitedToRead reports whether a read is waiting for key's lock, which shows that its record has just been found dear.
+func (k *keyLocks) awaitedToRead(key string) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	l := k.locks[key]
-	if l.users--; l.users == 0 {
-		delete(k.locks, key)
+	return k.locks[key] != nil && len(k.locks[key].waiters[toRead]) > 0
+}
+
+// dear reports whether a read of a record by its key must have that key's lock.
+func dear(key string, record store.Record) bool {
+	stored, _ := record.Size()
+	return stored > heavyBytes || document.IsKey(key) && documentBytes(record) > SmallDocumentBytes || crowded(record)
+}
+
+func crowded(record store.Record) bool {
+	if whole, narrow := record.Narrow(); narrow && len(whole.Versions) <= crowdVersionsMin {
+		return false
 	}
-	return l
+	for heads, versions, bytes := record.Cursor(), 1, 0; heads.Valid(); heads.Next() {
+		if bytes += versionBytes + heads.Length(); versions > crowdVersionsMin && bytes > crowdBytes {
+			return true
+		}
+		versions++
+	}
+	return false
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/storage/store"
@@ -49,7 +50,9 @@ func recordMemory(record causal.Record) int {
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
 func quickShape(key string, record store.Record) shape {
 	whole, narrow := record.Narrow()
-	if document.IsKey(key) {
+	if narrow && crowded(record) {
+		return shape{unmeasured: true}
+	} else if document.IsKey(key) {
 		bytes := documentBytes(record)
 		if bytes <= shapeBytesMax && recordMemory(whole) <= shapeMemoryMax {
 			return shape{document: new(record)}
@@ -88,7 +91,8 @@ type wideShapes struct {
 	db     *DB
 	long   bool // every document counts as large
 	shapes map[string]shape
-	room   int // that is left for the other shapes
+	pace   budget.Pace // of a lone op, since it took its key's lock
+	room   int         // that is left for the other shapes
 }
 
 // quickShapesMax is what a request may hold of those, beyond the size of its own keys and values. Every write in progress has its own.
@@ -127,7 +131,7 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 	slices.SortFunc(places, func(i, j int) int { return strings.Compare(ops[i].Key, ops[j].Key) })
 	w.shapes = map[string]shape{}
 	if w.long {
-		if err := w.db.wideKeys.lock(ctx, longKey); err != nil {
+		if err := w.db.wideKeys.lock(ctx, longKey, toWrite); err != nil {
 			return err
 		}
 		w.shapes[longKey] = shape{}
@@ -135,10 +139,13 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 	var cost draftCost
 	var refusal error // which is given under the write lock, since a retry is owed its first answer
 	for _, i := range places {
-		if err := w.db.wideKeys.lock(ctx, ops[i].Key); err != nil {
+		if err := w.db.wideKeys.lock(ctx, ops[i].Key, toWrite); err != nil {
 			return err
 		}
 		w.shapes[ops[i].Key] = shape{} // so that even a panic gives back the lock
+		if len(ops) == 1 {
+			w.pace = w.db.Pace()
+		}
 		if refusal == nil || !document.IsKey(ops[i].Key) {
 			held[i], err = w.measureOne(ctx, ops[i])
 		} else {
@@ -180,6 +187,8 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, _ error) {
 func (w *wideShapes) read(key string) (shape, error) {
 	if s, measured := w.shapes[key]; measured {
 		return s, nil
+	} else if w.db.wideKeys.awaitedToRead(key) {
+		return shape{unmeasured: true}, nil
 	}
 	s, err := w.db.shapes.readShape(key)
 	if w.room -= s.memory(); w.room < 0 && !s.unmeasured {
@@ -202,7 +211,9 @@ func (c *shapeCache) regain(key string, s shape) (shape, error) {
 	return s, nil
 }
 
+// unlock gives back the keys' locks. A lone op keeps its lock until the core's next turn, as [DB.readDear] does.
 func (w *wideShapes) unlock() {
+	w.pace.Yield()
 	for key := range w.shapes {
 		w.db.wideKeys.unlock(key)
 	}

@@ -1,0 +1,80 @@
+package kv_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/kv"
+	. "depotledger.example/depot/internal/replica/replicatest"
+)
+
+// crowdedDepot has a record of many small siblings, whose lock the test holds.
+func crowdedDepot(t *testing.T) (_ *Depot, seen causal.Context) {
+	d := NewDepot(t, 1)
+	d.Crowd(200, 1, 20)
+	d.Put("other", "calm", causal.Context{})
+	seen = d.MustGet(Wagon).Context
+	Must(t, d.KV().LockKey(t.Context(), Wagon))
+	return d, seen
+}
+
+func TestACrowdOfReadsNeitherShutsOutNorOvertakesTheWriteThatMerges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, seen := crowdedDepot(t)
+		var calls sync.WaitGroup
+		for range kv.WaitersMin {
+			calls.Go(func() {
+				if item, _, err := d.Get(t.Context(), Wagon); err != nil || len(item.Siblings) != 1 {
+					t.Errorf("a read that waited got %d siblings and %v, and want the merged one", len(item.Siblings), err)
+				}
+			})
+		}
+		synctest.Wait()
+		_, _, err := d.Get(t.Context(), Wagon)
+		WantError(t, "one read too many", err, engine.ErrOverloaded)
+		d.Want("other", "calm")
+		calls.Go(func() { d.Put(Wagon, "merged", seen) })
+		synctest.Wait()
+		d.KV().UnlockKey(Wagon)
+		calls.Wait()
+	})
+}
+
+func TestACrowdOfWritesLetsAReadThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := crowdedDepot(t)
+		var calls sync.WaitGroup
+		for range kv.WaitersMin {
+			calls.Go(func() { d.Put(Wagon, "blind", causal.Context{}) })
+		}
+		calls.Go(func() {
+			if item, _, err := d.Get(t.Context(), Wagon); err != nil || len(item.Siblings) != 200+kv.WritesForEachRead {
+				t.Errorf("the read got %d siblings and %v", len(item.Siblings), err)
+			}
+		})
+		synctest.Wait()
+		d.KV().UnlockKey(Wagon)
+		calls.Wait()
+	})
+}
+
+func TestACallThatGivesUpWaitingForAKeyLeavesItsLockToOthers(t *testing.T) {
+	for range 20 { // it may be given the lock just as it gives up
+		synctest.Test(t, func(t *testing.T) {
+			d, _ := crowdedDepot(t)
+			impatient, giveUp := context.WithCancel(t.Context())
+			var calls sync.WaitGroup
+			calls.Go(func() { d.Get(impatient, Wagon) })
+			synctest.Wait()
+			giveUp()
+			d.KV().UnlockKey(Wagon)
+			calls.Wait()
+			d.Replace("merged")
+			d.Want(Wagon, "merged")
+		})
+	}
+}
