@@ -220,7 +220,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |
 | [Overlap an edit's cache misses, in a third try at its CPU](overlap-cache-misses.md) | 2027-01-05 | In force |
 | [Serve a sync first, and sync less often, on a core that is nearly full](a-full-core.md) | 2027-01-05 | In force |
-| [Keep waiting connections in a lobby, and lend them to net/http](lobby.md) | 2027-01-08 | In force |
+| [Keep waiting connections in a lobby, and lend them to net/http](lobby.md) | 2027-01-08 | In force, but [net/http has gone](own-http.md) |
 | [Time the calls of each client](clients-timed.md) | 2027-01-08 | In force |
 | [Serve crews first: turns on the core, a window on the line, one reader for watches](crews-first.md) | 2027-01-08 | In force, but [the lobby](lobby.md) has changed connections and watches |
 | [Hand the processor on before a sync](yield-before-syncing.md) | 2027-01-04 | In force |
@@ -238,6 +238,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | decision | date | status |
 | --- | --- | --- |
 | [Refuse at once a call that would wait too long](shed-calls.md) | 2027-01-10 | In force |
+| [Read requests and frame answers ourselves](own-http.md) | 2027-01-10 | In force |
+| [Let a crowded record's writes go before its reads](hot-record-bursts.md) | 2027-01-10 | In force |
 | [An import remembers the lines that it has saved](import-progress.md) | 2027-01-10 | In force |
 | [Refuse where Go's `UpdateDoc` guessed, and edit by path](update-without-guesses.md) | 2027-01-10 | In force |
 | [Intersect the concurrent versions of a role, and write a delete as a version](roles.md) | 2027-01-08 | In force |

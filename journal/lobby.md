@@ -1,6 +1,6 @@
 # Keep waiting connections in a lobby, and lend them to net/http
 
-2027-01-08. In force.
+2027-01-08. In force, but [net/http has gone](own-http.md).
 
 **The problem.** `http.Server` keeps a handler's stack and buffers for every connection, so a member had room for 4,096. On 19,000, the rest were refused, connected again at once,
 and [filled the kernel's queue in front of probes](crews-first.md#too-many-calls). 5,000 watches took 470 MiB.

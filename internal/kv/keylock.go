@@ -11,8 +11,8 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
-// waiterMemoryShare lets 64 reads wait for one key at 1 GiB, which is a quarter of those that the API admits,
-// and as many writes. So one key cannot take every place there.
+// waiterMemoryShare lets 64 calls wait for one key at 1 GiB, which is a
+// quarter of the reads that the API admits. So one key cannot take every place there.
 const waiterMemoryShare, waitersMin = 16 << 20, 8
 
 // A record is crowded if it has over crowdVersionsMin versions, and they come to over crowdBytes, with versionBytes for the work
@@ -38,15 +38,15 @@ const (
 // work, which is done without the replica's write lock, and so holds up no other key (R19).
 // Whoever has the write lock must not wait for one of these.
 type keyLocks struct {
-	waitersMax int // with each intent
+	waitersMax int
 
 	mu    sync.Mutex
 	locks map[string]*keyLock // that are held
 }
 
 type keyLock struct {
-	waiters [toWrite + 1][]chan struct{} // by intent; each is closed when it is given the lock
-	writes  int                          // that have gone since a read did
+	waiters [toWrite + 1][]chan error // by intent; each is sent nil when it is given the lock
+	writes  int                       // that have gone since a read did
 }
 
 func newKeyLocks(memory int64) *keyLocks {
@@ -64,26 +64,41 @@ func (k *keyLocks) lock(ctx context.Context, key string, why intent) error {
 		k.locks[key] = new(keyLock)
 		k.mu.Unlock()
 		return nil
-	} else if len(l.waiters[why]) >= k.waitersMax {
+	} else if !l.makeRoom(why, k.waitersMax) {
 		k.mu.Unlock()
 		return errKeyBusy
 	}
-	given := make(chan struct{})
-	l.waiters[why] = append(l.waiters[why], given)
+	answer := make(chan error, 1)
+	l.waiters[why] = append(l.waiters[why], answer)
 	k.mu.Unlock()
 	select {
-	case <-given:
-		return nil
+	case err := <-answer:
+		return err
 	case <-ctx.Done():
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if i := slices.Index(l.waiters[why], given); i >= 0 {
+	if i := slices.Index(l.waiters[why], answer); i >= 0 {
 		l.waiters[why] = slices.Delete(l.waiters[why], i, i+1)
-	} else {
+	} else if <-answer == nil {
 		k.passOn(key)
 	}
 	return ctx.Err()
+}
+
+// makeRoom reports whether one more call may wait. Reads and writes can each have half of the places,
+// so it refuses the last waiter of the other kind if that kind has more.
+func (l *keyLock) makeRoom(why intent, places int) bool {
+	own, others := l.waiters[why], &l.waiters[toWrite-why]
+	if len(own)+len(*others) < places {
+		return true
+	} else if len(own) >= places/2 {
+		return false
+	}
+	last := len(*others) - 1
+	(*others)[last] <- errKeyBusy
+	*others = (*others)[:last]
+	return true
 }
 
 var errKeyBusy = fmt.Errorf("%w: too many calls are waiting for one large record", engine.ErrOverloaded)
@@ -108,7 +123,7 @@ func (k *keyLocks) passOn(key string) {
 	default:
 		l.writes = 0
 	}
-	close(l.waiters[next][0])
+	l.waiters[next][0] <- nil
 	l.waiters[next] = l.waiters[next][1:]
 }
 

@@ -2,7 +2,9 @@ package kv_test
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -26,9 +28,12 @@ func TestACrowdOfReadsNeitherShutsOutNorOvertakesTheWriteThatMerges(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		d, seen := crowdedDepot(t)
 		var calls sync.WaitGroup
+		var displaced atomic.Int32
 		for range kv.WaitersMin {
 			calls.Go(func() {
-				if item, _, err := d.Get(t.Context(), Wagon); err != nil || len(item.Siblings) != 1 {
+				if item, _, err := d.Get(t.Context(), Wagon); errors.Is(err, engine.ErrOverloaded) {
+					displaced.Add(1)
+				} else if err != nil || len(item.Siblings) != 1 {
 					t.Errorf("a read that waited got %d siblings and %v, and want the merged one", len(item.Siblings), err)
 				}
 			})
@@ -40,7 +45,9 @@ func TestACrowdOfReadsNeitherShutsOutNorOvertakesTheWriteThatMerges(t *testing.T
 		calls.Go(func() { d.Put(Wagon, "merged", seen) })
 		synctest.Wait()
 		d.KV().UnlockKey(Wagon)
-		calls.Wait()
+		if calls.Wait(); displaced.Load() != 1 {
+			t.Errorf("the write took the places of %d reads", displaced.Load())
+		}
 	})
 }
 
@@ -48,7 +55,7 @@ func TestACrowdOfWritesLetsAReadThrough(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, _ := crowdedDepot(t)
 		var calls sync.WaitGroup
-		for range kv.WaitersMin {
+		for range kv.WaitersMin - 1 {
 			calls.Go(func() { d.Put(Wagon, "blind", causal.Context{}) })
 		}
 		calls.Go(func() {

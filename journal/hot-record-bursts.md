@@ -1,0 +1,43 @@
+# Let a crowded record's writes go before its reads
+
+2027-01-10. In force.
+
+## The problem
+
+After a burst of 3 s on one record, it often stayed down under a load that it had served before, and took other keys with it.
+
+An edit is a read and then a write. Each edit that is between the two will leave a sibling, and every call pays for every sibling. A burst put a thousand edits there, since each write queued behind the reads that had come meanwhile.
+With a thousand siblings the core served fewer edits than the usual load, so the queue never drained. Large records already had a lock of their own, but its 64 places were filled by reads, and the writes that would have merged the siblings were refused.
+
+The scheduler saw none of this. It starts 2,000 calls a second without a turn, and these took over a millisecond each, so they queued in Go's run queue, in front of other keys' calls.
+
+## The design
+
+A record is *crowded* if it has over 16 versions, and they come to 12 KiB with 64 bytes for each. Its calls take the key's lock, as a wide record's do.
+
+- Two writes go for each read. So the edits in between become few, and the next one merges the siblings.
+- A read looks at the record only once it has the lock. It used to show what it had found before its wait.
+- Reads and writes can each have half of the places. The excess is refused before the store is read.
+- The holder keeps the lock until the core's next turn. The key's other callers then wait, and other keys' do not.
+
+## The figures
+
+Two members on a core each, of a busy machine. One record takes 400 edits a second, then 15,000 for 3 s, and then 400 again, from 2,000 connections that give up after 5 s. Another token edits other keys. One run of each.
+
+| | the record's edits a second, in the 5 s of the burst and the two periods after | other keys' p99 in those, ms |
+| --- | --- | --- |
+| a document, before | 337; 86; 198 | 2,055; 1,283; 51 |
+| a value, before | 211; 0; 0 | 214; 1,252; 2,800 |
+| a document, crowded from 128 versions | 412; 409; 390 | 180; 43; 85 |
+| a value, crowded from 128 versions | 135; 223; 406 | 398; 116; 105 |
+| a value, as it is now | 804; 398; 391 | 56; 25; 21 |
+
+Counting versions alone was our first guess. A value of 250 bytes takes five times as long to decode as a small patch, so 127 of them still filled the run queue.
+
+## The other options
+
+| option | why not |
+| --- | --- |
+| Queue calls by key in the scheduler | It cannot tell a dear call from a cheap one before it has run, and does not see the keys of a batch. |
+| Give one merge to all the reads that wait | They would all see the same moment, and so each leave a sibling. |
+| Always let writes go first | Increments need no read, and a storm of them would shut out readers. |
