@@ -8,8 +8,10 @@
 
 **Fix.** Each name counts as a line of the head before net/http sees it, so about a hundred get 400.
 
-**Test.** `TestEachTrailerThatIsAnnouncedCountsAsALine`.
+**Test.** `TestATrailerIsBoundedAsAShortHeadIs`.
 
 **Cost.** A long head or a chunked body is looked at byte by byte.
 
 **Rejected.** Dropping the map in the handler. It is made all the same, and stays if net/http refuses the request by itself.
+
+**Since then** the server has [its own parser](../own-http.md), which keeps no trailer. Announced names are no longer counted.
