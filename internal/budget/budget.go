@@ -14,20 +14,21 @@ import (
 type Priority int
 
 // The priorities, from the highest. A depot is waiting for a repair, where putting
-// off compaction costs only disk.
+// off an index delays only queries, and putting off compaction costs only disk.
 const (
 	Repair Priority = iota
+	Indexing
 	Compaction
 	Scrubbing
 )
 
 // floors are the shares of a core that the tasks of each priority have between
-// them, however full it is.
-var floors = [...]float64{Repair: 0.2, Compaction: 0.03, Scrubbing: 0.01}
+// them, however full it is, unless the member is starved.
+var floors = [...]float64{Repair: 0.2, Indexing: 0.1, Compaction: 0.03, Scrubbing: 0.01}
 
 // idleKept is the share of the cores that the tasks of each priority leave idle. With less than a repair
 // leaves, live work queues. The others can wait, and so leave room for bursts too. See journal/a-full-core.md.
-var idleKept = [...]float64{Repair: 0.15, Compaction: 0.28, Scrubbing: 0.33}
+var idleKept = [...]float64{Repair: 0.15, Indexing: 0.15, Compaction: 0.28, Scrubbing: 0.33}
 
 const (
 	// chargeMax bounds what one slice is charged. A longer one was waiting for something.
@@ -57,6 +58,8 @@ type Budget struct {
 	allowances [len(floors)]allowance
 	late       time.Duration // of what compaction has spent since the last review
 	taken      float64       // the share of the cores that was not spare at the last review
+	full       bool          // less than starvedIdle was idle then
+	lateness   lateness
 }
 
 // An allowance is the share of a core that the tasks of one priority have between them.
@@ -96,6 +99,7 @@ func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	idle = min(max(idle, 0), 1) // one failed reading of the kernel's counts is off by the whole uptime
+	b.full = idle < starvedIdle
 	below := 0.0
 	for p := Scrubbing; p >= Repair; p-- {
 		a := &b.allowances[p]
@@ -138,6 +142,9 @@ func (b *Budget) Deference(p Priority) time.Duration {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if p != Repair && b.starved() {
+		return starvedRest
+	}
 	return max(0, time.Duration(float64(Slice)/max(1-b.allowances[p].withheld, floors[p]))-Slice)
 }
 
@@ -165,7 +172,9 @@ func (b *Budget) ChargeUrgent(p Priority, worked time.Duration, least float64) (
 	defer b.mu.Unlock()
 	a, now := &b.allowances[p], time.Now()
 	worked = min(worked, chargeMax)
-	if a.spent += worked; a.withheld <= 0 {
+	if a.spent += worked; p != Repair && b.starved() {
+		return min(time.Duration(float64(worked)/max(least, starvedShare))-worked, starvedRest)
+	} else if a.withheld <= 0 {
 		return 0
 	}
 	share := max(1-a.withheld, floors[p], least)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -124,6 +125,9 @@ func (eng *Engine) deliver(ctx context.Context, batches []packed.Batch, local bo
 	for err == nil && d.unfinished {
 		pace.Yield()
 		err = d.piece(nil)
+	}
+	if !local && len(batches) > 0 {
+		eng.opts.Budget.Delivered(d.Delivered, time.UnixMilli(d.Oldest))
 	}
 	return d.Tally, cmp.Or(err, d.refused)
 }

@@ -26,7 +26,7 @@ type Store interface {
 	Size() int64
 
 	Queue(after, upTo causal.Clock, limit int) ([]store.Queued, error)
-	CountQueue(from string, limit int) (n int, next string, _ error)
+	CountQueue(from string, limit int, yield func()) (n, read int, next string, err error)
 	Retirements() *causal.Retirements
 	Retiring() causal.Clock
 	Roster() ([]byte, error)

@@ -21,8 +21,9 @@ const (
 
 // A census counts something that edits change without reading it, by walking the store.
 //
-// The walk goes in steps of a fixed size at a fixed rate, and only while somebody is asking. A larger store
-// therefore makes the answer older, and never makes a question dearer. See journal/a-census-at-a-fixed-rate.md.
+// The walk goes in steps of a fixed size at a fixed rate, and only while somebody is asking and the member is not
+// starved. A larger store therefore makes the answer older, and never makes a question dearer.
+// See journal/a-census-at-a-fixed-rate.md.
 type census struct {
 	mu      sync.Mutex
 	walking bool // a goroutine is taking steps
@@ -71,7 +72,7 @@ func (c *census) walk(eng *engine.Engine, step func(from string) (tally, error),
 		return
 	}
 	for {
-		more := c.record(step(c.pass.next))
+		more := eng.Options().Budget.Starved() || c.record(step(c.pass.next))
 		if stepped.Send(); !more || !signal.Sleep(eng.Context(), censusRest) {
 			return
 		}

@@ -17,8 +17,9 @@ const stepTombstones, stepDocuments = 32 << 10, 4 << 10
 // and two minutes for each million.
 func (c *Collector) Tombstones() int {
 	n, _ := c.tombstones.get(c.eng, c.eng.Garbage().Changes(), func(from string) (tally, error) {
-		n, next, err := c.eng.Store().CountQueue(from, stepTombstones)
-		return tally{found: n, read: n, next: next}, err
+		var task budget.Task
+		n, read, next, err := c.eng.Store().CountQueue(from, stepTombstones, func() { task.Yield(context.Background()) })
+		return tally{found: n, read: read, next: next}, err
 	})
 	return n
 }

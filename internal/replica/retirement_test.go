@@ -25,7 +25,7 @@ func TestAStartDropsTheQueuedTombstonesOfRetiredOrigins(t *testing.T) {
 	b.Commit(0)
 	d.ReleaseWriters()
 	Must(t, d.Store().Flush(d.Context()))
-	if n, _, err := d.Crash().Store().CountQueue("", 1); n != 0 || err != nil {
+	if n, _, _, err := d.Crash().Store().CountQueue("", 1, func() {}); n != 0 || err != nil {
 		t.Errorf("it has queued %d tombstones: %v", n, err)
 	}
 }

@@ -33,10 +33,11 @@ const unsentMax = 500_000
 
 // Stream is the shape of what the member is sent.
 type Stream struct {
-	Frames  int `default:"1000" help:"Frames a second, on all links together."`
-	Batch   int `default:"1" help:"Edits in each batch."`
-	Routes  int `default:"1" help:"On how many links each edit arrives."`
-	Outlets int `default:"1" help:"How many links share the relayed edits. With 0 the member only applies them."`
+	Frames   int           `default:"1000" help:"Frames a second, on all links together."`
+	Batch    int           `default:"1" help:"Edits in each batch."`
+	Routes   int           `default:"1" help:"On how many links each edit arrives."`
+	Outlets  int           `default:"1" help:"How many links share the relayed edits. With 0 the member only applies them."`
+	Disorder time.Duration `default:"0s" help:"How far the slowest link trails the quickest, so that edits come before those that they wait for."`
 }
 
 // Config is what a Feeder works with.
@@ -179,6 +180,7 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 		}
 	})
 	var step []made
+	inFlight := make([][]*made, len(f.Origins)) // of each writer
 	gap, beats, summary := time.Second/time.Duration(f.Frames), 0, f.Seeded.Clock
 	for turn, beatAt := 0, plan.Now(); ; turn++ {
 		select {
@@ -196,8 +198,14 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 			} else if step[0].due > due {
 				break
 			} else {
-				f.queue(&step[0])
+				inFlight[step[0].writer] = append(inFlight[step[0].writer], &step[0])
 				step = step[1:]
+			}
+		}
+		for writer := range inFlight {
+			flight, delay := &inFlight[writer], f.Disorder*time.Duration(writer)/time.Duration(len(inFlight))
+			for ; len(*flight) > 0 && (*flight)[0].due+delay <= due; *flight = (*flight)[1:] {
+				f.queue((*flight)[0])
 			}
 		}
 		p := writers[turn%len(writers)]
@@ -214,7 +222,7 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 			f.mu.Lock()
 			summary = f.clock.Clone()
 			f.mu.Unlock()
-			if !more && plan.Now() > plan.End()+time.Second && f.level(ctx, member) {
+			if !more && plan.Now() > plan.End()+f.Disorder+time.Second && f.level(ctx, member) {
 				return err
 			}
 		}

@@ -71,7 +71,7 @@ func (w *Walk) windowStart() []byte {
 	for _, table := range partitions[above-1].tables {
 		starts = append(starts, table.file.KeyBelow(unread.to, w.window.width))
 	}
-	for _, view := range w.memtables {
+	for _, view := range w.viewsOf(unread.within(partitions[above-1].span)) {
 		for _, run := range view.sortedRuns {
 			if first := view.keys.below(run, unread.to) - windowKeys*w.window.width; first >= 0 {
 				starts = append(starts, view.keys.key(run[first]))

@@ -79,7 +79,7 @@ func (d *Draft) Spill() error {
 	out.foldUnder(d.metadata)
 	var m merge
 	var err error
-	for m.start(nil, []*memView{t.active.view(&t.mu)}, nil); err == nil && m.next(nil); {
+	for m.start(nil, []*memView{t.active.view(&t.mu, span{})}, nil); err == nil && m.next(nil); {
 		err = t.writeFolded(&m, false, false, out)
 	}
 	if err == nil {

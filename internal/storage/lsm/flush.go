@@ -96,7 +96,7 @@ func (t *Tree) writeMemtable(frozen *memtable, older *version, known *damage, ou
 			return err
 		}
 	}
-	source := newMemSource(frozen.view(&t.mu), nil)
+	source := newMemSource(frozen.view(&t.mu, span{}), nil)
 	if source == nil {
 		return nil
 	}

@@ -15,19 +15,26 @@ type memView struct {
 	sortedRuns [][]place
 }
 
-// view sorts whatever keys are still unsorted. mu is the tree's, which it takes only for a moment.
-func (m *memtable) view(mu *sync.RWMutex) *memView {
+// view returns one that has the keys of a span, and perhaps others. It sorts those that are still unsorted.
+// mu is the tree's, which it takes only for a moment.
+func (m *memtable) view(mu *sync.RWMutex, keys span) *memView {
+	of := m.opts.regionsOf(keys)
+	orders, unsorted := m.orders[of.first:of.last+1], make([][]place, 0, 4)
 	m.sorting.Lock()
 	defer m.sorting.Unlock()
 	mu.Lock()
-	v, unsorted := &memView{memtable: m, mu: mu, keys: m.arena, upTo: m.arena.last}, m.unsorted
-	if m.unsorted = unsorted[len(unsorted):]; m.frozen {
+	v := &memView{memtable: m, mu: mu, keys: m.arena, upTo: m.arena.last}
+	for i := range orders {
+		o := &orders[i]
+		unsorted, o.unsorted = append(unsorted, o.unsorted), o.unsorted[len(o.unsorted):]
+	}
+	if m.frozen {
 		v.mu = nil
 	}
 	mu.Unlock()
-	m.sortIn(unsorted, &v.keys)
-	for i := range m.orders {
-		v.sortedRuns = append(append(v.sortedRuns, m.orders[i].short...), m.orders[i].full...)
+	for i := range orders {
+		orders[i].sortIn(unsorted[i], &v.keys)
+		v.sortedRuns = append(append(v.sortedRuns, orders[i].short...), orders[i].full...)
 	}
 	return v
 }

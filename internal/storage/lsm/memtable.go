@@ -41,9 +41,8 @@ type memtable struct {
 	// bytes is what it takes, and plainBytes what its keys and values would as they were given.
 	bytes, plainBytes int64
 
-	unsorted []place // the keys that are in no run yet; it needs the tree's mu, frozen or not
-	sorting  sync.Mutex
-	orders   []order // of the keys between each two fences; they need sorting
+	sorting sync.Mutex
+	orders  []order // of each region; their runs need sorting
 
 	began time.Time
 
@@ -56,7 +55,7 @@ type memtable struct {
 // newMemtable returns one that follows another, which may be nil.
 // It makes room for as many keys as that had, since growing would hold up a write.
 func newMemtable(opts *Options, last *memtable) *memtable {
-	m := &memtable{opts: opts, seed: maphash.MakeSeed(), orders: make([]order, len(opts.Fences)+1), began: time.Now()}
+	m := &memtable{opts: opts, seed: maphash.MakeSeed(), orders: make([]order, len(opts.regionBounds())+1), began: time.Now()}
 	if last == nil {
 		last = new(memtable)
 	}
@@ -114,7 +113,8 @@ func (m *memtable) add(e *sstable.Entry, hash uint64) {
 	slot := m.slot(e.Key, hash)
 	if *slot == 0 {
 		id := m.arena.addKey(e.Key)
-		*slot, m.unsorted, m.keys = hash<<32|uint64(id), append(m.unsorted, id), m.keys+1
+		o := &m.orders[m.opts.region(e.Key)]
+		*slot, o.unsorted, m.keys = hash<<32|uint64(id), append(o.unsorted, id), m.keys+1
 		m.bytes, m.plainBytes = m.bytes+int64(keyBytes+chainBytes+1+len(e.Key)), m.plainBytes+int64(len(e.Key))
 	}
 	c := m.arena.chain(place(*slot))

@@ -47,12 +47,12 @@ func TestAMemtableGivesItsKeysInOrderHoweverOftenItIsWalked(t *testing.T) {
 			}
 			m.addAll([]sstable.Entry{{Key: key, Value: key}})
 			if distinct[string(key)] = true; random.IntN(walkOneIn) == 0 {
-				m.view(new(sync.RWMutex))
+				m.view(new(sync.RWMutex), span{})
 			}
 		}
 		var walk merge
 		var got []string
-		view := m.view(new(sync.RWMutex))
+		view := m.view(new(sync.RWMutex), span{})
 		for walk.start(nil, []*memView{view}, nil); walk.next(nil); {
 			got = append(got, string(walk.key))
 		}
@@ -82,7 +82,7 @@ func BenchmarkMemtable(b *testing.B) {
 		}
 	})
 	b.Run("merge", func(b *testing.B) {
-		view := fill().view(new(sync.RWMutex))
+		view := fill().view(new(sync.RWMutex), span{})
 		for b.Loop() {
 			var m merge
 			for m.start(nil, []*memView{view}, nil); m.next(nil); {
@@ -92,7 +92,7 @@ func BenchmarkMemtable(b *testing.B) {
 	})
 	b.Run("merge in slices", func(b *testing.B) { // as a flush does, with other work between them to empty the caches
 		const sliceKeys, lineBytes = 600, 64
-		view, other := fill().view(new(sync.RWMutex)), make([]byte, 32<<20)
+		view, other := fill().view(new(sync.RWMutex), span{}), make([]byte, 32<<20)
 		var took time.Duration
 		for b.Loop() {
 			var m merge
@@ -202,6 +202,7 @@ func TestKeysAreSortedOnlyInSpareTime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			opts := options(vfstest.NewMem())
 			opts.MemtableBytes, opts.Budget = 64<<20, &budget.Budget{Cores: 1}
+			opts.Fences, opts.Regions = nil, nil
 			opts.Budget.Review(idle, time.Second)
 			s := newSubject(t, opts, 1)
 			for n := range runs * sortedRunKeys {
@@ -210,7 +211,7 @@ func TestKeysAreSortedOnlyInSpareTime(t *testing.T) {
 			}
 			time.Sleep(2 * runs * budget.Slice)
 			s.mu.RLock()
-			unsorted := len(s.active.unsorted)
+			unsorted := len(s.active.orders[0].unsorted)
 			if s.mu.RUnlock(); (unsorted == 0) != wantSorted {
 				t.Errorf("with %.1f of the core idle, %d keys are unsorted", idle, unsorted)
 			}

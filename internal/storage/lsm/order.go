@@ -20,10 +20,41 @@ const (
 	radixKeysMin = 128
 )
 
-// An order is a memtable's keys between two fences, in sorted runs. A run is replaced, and never changed.
+// An order is a memtable's keys of one region, in sorted runs. A run is replaced, and never changed.
+// Each order is sorted by itself, so a walk of a small table never pays for sorting a large one.
 type order struct {
+	unsorted    []place // the keys that are in no run yet; it needs the tree's mu, frozen or not
 	full, short [][]place
 	loose       int // keys in the short runs
+}
+
+// regionBounds returns the keys that part the regions.
+func (o *Options) regionBounds() [][]byte {
+	if o.Regions != nil {
+		return o.Regions
+	}
+	return o.Fences
+}
+
+// region returns the number of the one that has a key.
+func (o *Options) region(key []byte) (region int) {
+	for bounds := o.regionBounds(); region < len(bounds) && bytes.Compare(key, bounds[region]) >= 0; {
+		region++
+	}
+	return region
+}
+
+// regions are those from the first to the last, inclusive.
+type regions struct{ first, last int }
+
+// regionsOf returns those that can have a key of a span.
+func (o *Options) regionsOf(keys span) regions {
+	first := o.region(keys.from)
+	last := first
+	for bounds := o.regionBounds(); last < len(bounds) && isBelow(bounds[last], keys.to); {
+		last++
+	}
+	return regions{first, last}
 }
 
 // add makes a run of some keys. Once the short runs have enough keys for a full one, that has them all.
@@ -39,23 +70,21 @@ func (o *order) add(run []place, keys *arena) {
 	}
 }
 
-// sortIn adds some keys to the runs. It needs m.sorting.
-func (m *memtable) sortIn(unsorted []place, keys *arena) {
+// sortIn adds some keys to the runs. It needs the memtable's sorting.
+func (o *order) sortIn(unsorted []place, keys *arena) {
 	for some := range slices.Chunk(unsorted, sortedRunKeys) {
-		regions := make([][]place, len(m.orders))
-		for _, id := range some {
-			region := 0
-			for key := keys.key(id); region < len(m.opts.Fences) && bytes.Compare(key, m.opts.Fences[region]) >= 0; {
-				region++
-			}
-			regions[region] = append(regions[region], id)
-		}
-		for region, ids := range regions {
-			if len(ids) > 0 {
-				m.orders[region].add(slices.Clone(ids), keys) // with no spare room, since the run is kept
-			}
+		o.add(slices.Clone(some), keys) // with no spare room, since the run is kept
+	}
+}
+
+// sortable returns an order that has a run's worth of unsorted keys, or nil. It needs the tree's mu.
+func (m *memtable) sortable() *order {
+	for i := range m.orders {
+		if len(m.orders[i].unsorted) >= sortedRunKeys {
+			return &m.orders[i]
 		}
 	}
+	return nil
 }
 
 // sortRun sorts a run's worth of keys, and reports whether there were so many. mu is as for view.
@@ -63,14 +92,15 @@ func (m *memtable) sortRun(mu *sync.RWMutex) bool {
 	m.sorting.Lock()
 	defer m.sorting.Unlock()
 	mu.Lock()
-	keys, unsorted := m.arena, m.unsorted
-	if len(unsorted) < sortedRunKeys {
+	o, keys := m.sortable(), m.arena
+	if o == nil {
 		mu.Unlock()
 		return false
 	}
-	m.unsorted = unsorted[sortedRunKeys:]
+	run := o.unsorted[:sortedRunKeys]
+	o.unsorted = o.unsorted[sortedRunKeys:]
 	mu.Unlock()
-	m.sortIn(unsorted[:sortedRunKeys], &keys)
+	o.sortIn(run, &keys)
 	return true
 }
 

@@ -104,10 +104,15 @@ type Walk struct {
 	// Lenient makes it go on through holes. It skips the keys of those that
 	// have left the tree, and gives what is left of the keys of the others.
 	Lenient bool
+	// Deleted makes it stop at the keys that have entries and no value too, so that each step's work is bounded.
+	Deleted bool
 
 	operator    MergeOperator
 	version     *version
-	memtables   []*memView
+	memtables   []*memtable // oldest first
+	upTo        place       // in the last of those
+	views       []*memView  // of the memtables' keys in some regions
+	regions     regions
 	partition   *partition // that merge reads
 	merge       merge
 	window      *window // if it goes backward
@@ -127,7 +132,8 @@ func (t *Tree) Walk() *Walk {
 // Seek moves to the first key at or after from, which must be above every key
 // that the walk has stood at or passed. The walk then ends before to, unless that is nil.
 func (w *Walk) Seek(from, to []byte) bool {
-	if w.to, w.passed = to, append(w.passed[:0], from...); w.partition != nil && isBelow(from, w.partition.to) {
+	w.to, w.passed = to, append(w.passed[:0], from...)
+	if w.partition != nil && isBelow(from, w.partition.to) && w.hasViewsOf(w.ahead(from)) {
 		w.merge.seek(from)
 	} else {
 		w.enter(from)
@@ -135,9 +141,12 @@ func (w *Walk) Seek(from, to []byte) bool {
 	return w.next()
 }
 
+// ahead returns the keys from one on that the walk may come to, before it must enter another partition.
+func (w *Walk) ahead(from []byte) span { return span{from, w.to}.within(w.partition.span) }
+
 func (w *Walk) enter(from []byte) {
 	w.partition, w.merge.lenient = w.version.partitionOf(from), w.Lenient
-	w.merge.start(from, w.memtables, w.partition.tables)
+	w.merge.start(from, w.viewsOf(w.ahead(from)), w.partition.tables)
 }
 
 // Next moves to the next key, and reports whether there is one.
@@ -165,7 +174,7 @@ func (w *Walk) next() bool {
 			if spoilt {
 				w.Spoil(w.err)
 			}
-			w.valid = (len(w.value) > 0 || spoilt) && w.err == nil && !(w.Lenient && w.merge.hasLeft())
+			w.valid = (len(w.value) > 0 || spoilt || w.Deleted) && w.err == nil && !(w.Lenient && w.merge.hasLeft())
 		case last:
 			w.checkHoles(w.to)
 			return false

@@ -47,13 +47,25 @@ func (sn *Snapshot) Walk() *Walk {
 	sn.version.users.Add(1)
 	w := &Walk{operator: t.opts.MergeOperator, version: sn.version}
 	w.merge = merge{tree: t, lost: sn.damage.lost, holes: sn.damage.holes, cuts: sn.version.cuts}
-	for _, m := range sn.frozen {
-		w.memtables = append(w.memtables, m.view(&t.mu))
-	}
-	active := sn.active.view(&t.mu)
-	active.upTo = sn.upTo // a key that has been added since then has no entry in the view
-	w.memtables = append(w.memtables, active)
+	w.memtables, w.upTo = append(slices.Clip(sn.frozen), sn.active), sn.upTo
 	return w
+}
+
+// viewsOf returns the walk's memtables, oldest first, with all their keys that are in a span.
+func (w *Walk) viewsOf(keys span) []*memView {
+	if t := w.merge.tree; !w.hasViewsOf(keys) {
+		w.views, w.regions = nil, t.opts.regionsOf(keys)
+		for _, m := range w.memtables {
+			w.views = append(w.views, m.view(&t.mu, keys))
+		}
+		w.views[len(w.views)-1].upTo = w.upTo // a key that has been added since then has no entry in the view
+	}
+	return w.views
+}
+
+func (w *Walk) hasViewsOf(keys span) bool {
+	needed := w.merge.tree.opts.regionsOf(keys)
+	return w.views != nil && w.regions.first <= needed.first && needed.last <= w.regions.last
 }
 
 // Bytes returns about how much of the tables a range of keys takes. It reads no block.

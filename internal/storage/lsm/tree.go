@@ -57,6 +57,9 @@ type Options struct {
 	// Fences, in order, part keys that are used so differently that they should
 	// never share a table.
 	Fences [][]byte
+	// Regions, in order, part a memtable's keys into those that are sorted together. A walk sorts only the regions
+	// that it comes to. Nil means Fences.
+	Regions [][]byte
 	// StyleOf, if not nil, may change the style of a table that begins with a key. Its answer should change only at fences.
 	StyleOf func(key []byte, usual sstable.Style) sstable.Style
 	// TierTables, unless it is zero, is how many L0 tables of about one size are merged with each other. That suits a tree
@@ -249,7 +252,7 @@ func (t *Tree) useKnown() (*version, *damage) {
 func (t *Tree) Apply(entries []sstable.Entry) (memtableBytes int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.active.addAll(entries); len(t.active.unsorted) >= sortedRunKeys {
+	if t.active.addAll(entries); t.active.sortable() != nil {
 		t.toSort.Send()
 	}
 	return t.active.size()
@@ -264,7 +267,8 @@ func (t *Tree) WriteStall() (eased <-chan struct{}, stalled bool) {
 	if t.opts.ReadOnly { // nothing would end it
 		return eased, false
 	}
-	return eased, len(t.frozen) > 0 && t.memtablesBytes() > t.opts.MemtableBytes*5/2 || t.current.stallsWrites()
+	full := float64(t.memtablesBytes()) > stallMemtables*float64(t.opts.MemtableBytes)
+	return eased, len(t.frozen) > 0 && full || t.current.stallsWrites()
 }
 
 func (v *version) stallsWrites() bool {

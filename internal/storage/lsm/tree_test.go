@@ -42,6 +42,7 @@ func options(files vfs.FS) Options {
 	return Options{
 		FS: files, Dir: dir, MemtableBytes: 32 << 10, Fences: [][]byte{key(1000)}, MergeOperator: concatenate,
 		Replicated: Range{[]byte{}, key(1000)}, Worded: Range{[]byte{}, key(1000)},
+		Regions: [][]byte{key(100), key(1000), key(1200)},
 	}
 }
 

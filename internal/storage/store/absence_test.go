@@ -114,7 +114,7 @@ func runMix(t *testing.T, m mix, present bool) (size footprint) {
 	check(t, s.Compact(t.Context()))
 	size.compactedBytes, size.liveRecords = int(s.Size())/count, l.audit(t, s)
 	size.deletedKeyBytes = l.deletedKeyBytes
-	size.tombstones, _, err = s.CountQueue("", 1<<30)
+	size.tombstones, _, _, err = s.CountQueue("", 1<<30, func() {})
 	check(t, err)
 	return size
 }

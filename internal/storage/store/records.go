@@ -2,11 +2,9 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 
-	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/lsm"
@@ -251,19 +249,23 @@ func (s *Store) queuedBeyond(clock causal.Clock, visit func(causal.Dot) error) e
 	return it.Close()
 }
 
-// CountQueue counts up to limit entries of the queue, which a long outage can fill with millions.
+// CountQueue counts entries of the queue, which a long outage can fill with millions. It reads up to limit, those that
+// have been dequeued and not yet compacted away included, and calls yield now and then.
 // It begins at a place that an earlier call has returned, or at "". The next place is "" at the queue's end.
-func (s *Store) CountQueue(from string, limit int) (n int, next string, err error) {
-	const stepEntries = 256
-	var task budget.Task
+func (s *Store) CountQueue(from string, limit int, yield func()) (n, read int, next string, err error) {
+	const yieldEvery = 256
 	it := lenientWalk(s.tree)
-	for it.Seek(append([]byte{tableQueue}, from...), []byte{tableQueue + 1}); it.Valid() && n < limit; it.Next() {
-		if n++; n%stepEntries == 0 {
-			task.Yield(context.Background())
+	it.Deleted = true
+	for it.Seek(append([]byte{tableQueue}, from...), []byte{tableQueue + 1}); it.Valid() && read < limit; it.Next() {
+		if len(it.Value()) > 0 {
+			n++
+		}
+		if read++; read%yieldEvery == 0 {
+			yield()
 		}
 	}
 	if it.Valid() {
 		next = string(it.Key()[1:])
 	}
-	return n, next, it.Close()
+	return n, read, next, it.Close()
 }

@@ -121,6 +121,8 @@ func (s *Store) open() (err error) {
 	s.tree, err = lsm.Open(lsm.Options{
 		FS: o.FS, Dir: o.Dir, MemtableBytes: s.memtableBytes, Phase: o.Phase, MustExist: o.MustExist, ReadOnly: o.ReadOnly, Loose: o.Loose,
 		Fences: [][]byte{{tableRecords}, {tableRecords + 1}}, MergeOperator: s.readOperator().fold,
+		// The reserved keys, which begin with a zero, are walked each round.
+		Regions:       [][]byte{{tableRecords}, {tableRecords, 1}, {tableRecords + 1}},
 		Long:          s.longForm(),
 		OperatorUnder: func(metadata []byte) lsm.MergeOperator { return s.operatorUnder(metadata).fold }, Expired: s.expired,
 		BeforeFlushed: o.BeforeFlushed, BeforeIngested: o.BeforeIngested, BeforeCompaction: o.BeforeCompaction, Budget: o.Budget, OnFailure: o.OnFailure, OnDamage: o.OnDamage,

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/format"
@@ -137,10 +138,11 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
-	following := s.eng.Options().Budget.Scheduler().View()
+	shares := s.eng.Options().Budget
+	following := shares.Scheduler().View()
 	var tended, buildDue time.Time
 	for s.ctx.Err() == nil {
-		reached, built := true, false
+		reached, built, rest := true, false, time.Duration(0)
 		now, err := s.at(s.ctx, false, func(now *kv.Moment) (err error) {
 			if time.Since(tended) >= s.round {
 				tended = time.Now()
@@ -148,10 +150,13 @@ func (s *Set) run() {
 				_ = s.reconcile(now) // the calls that need the declarations report it
 			}
 			s.purge()
-			if reached, err = s.follower.advance(s.ctx, now); reached && !time.Now().Before(buildDue) {
+			began, waited := time.Now(), s.follower.queue.waited
+			reached, err = s.follower.advance(s.ctx, now)
+			rest = s.restAfter(time.Since(began) - (s.follower.queue.waited - waited))
+			if reached && !time.Now().Before(buildDue) && !shares.Starved() {
 				began := time.Now()
 				built = s.build(now)
-				buildDue = time.Now().Add(s.eng.Options().Budget.GiveWay(time.Since(began)))
+				buildDue = time.Now().Add(shares.GiveWay(time.Since(began)))
 			}
 			return err
 		})
@@ -161,12 +166,24 @@ func (s *Set) run() {
 		switch {
 		case err != nil || len(s.all()) == 0:
 			s.wake.Await(s.ctx, s.round)
+		case !reached && rest >= budget.Slice:
+			signal.Sleep(s.ctx, rest)
 		case !reached:
 			following.Yield()
 		case !built:
-			s.wake.Await(s.ctx, min(followEvery, s.round))
+			s.wake.Await(s.ctx, max(min(followEvery, s.round), rest))
 		}
 	}
+}
+
+// restAfter charges a step of following, and returns the rest that it owes. It needs the lock.
+//
+// Following can wait for spare time only while the log keeps what it has yet to read, or the indexes would have to be
+// built again. So it takes more of the core as its backlog fills the log.
+func (s *Set) restAfter(step time.Duration) time.Duration {
+	const urgentFrom, shareMax = 0.25, 0.5
+	least := min(s.eng.Log().Backlog(s.follower.reached)-urgentFrom, shareMax)
+	return s.eng.Options().Budget.ChargeUrgent(budget.Indexing, min(step, 2*budget.Slice), least) // a longer one has waited
 }
 
 // at calls use with the lock and the present moment. Unless that fails it returns the moment, which must be closed.
