@@ -48,7 +48,7 @@ func (g *group) add(b *causal.Batch, form *packed.Batch, note []byte) {
 		panic(fmt.Sprintf("apply %s again: its origin is at %d", b.First, last))
 	}
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: form.Plain}
-	entry.Packed, entry.Book, entry.Follows = form.Bytes, form.Book, b.Follows
+	entry.Packed, entry.Book, entry.Follows, entry.Terms = form.Bytes, form.Book, b.Follows, b.BriefTerms()
 	own, reserved := b.First.Origin.Member() == g.eng.opts.Member, roster.Reserved(b.Edits[0].Key)
 	entry.Binding = own && reserved && !b.Edits[0].LeavesNoRecord() && !strings.HasPrefix(b.Edits[0].Key, roster.EdgePrefix)
 	if !own && !reserved {

@@ -37,6 +37,7 @@ type Event struct {
 type Subscription struct {
 	eng     *Engine
 	cursor  *wal.Cursor
+	skim    wal.Skim
 	lost    bool          // the next event resets every key
 	unread  []store.Range // as in a Position
 	repairs int           // how many of Damage.repaired it has taken into unread
@@ -121,6 +122,30 @@ func (s *Subscription) Next() ([]Event, error) { return s.NextUntil(math.MaxUint
 // NextUntil is Next, but returns no batch that is past a log position.
 // It puts the events in room if they fit, and so overwrites what that holds.
 func (s *Subscription) NextUntil(until uint64, room []Event) ([]Event, error) {
+	return s.next(until, room, func(until uint64) ([]wal.Entry, error) {
+		from := s.cursor.Position()
+		entries, err := s.cursor.Next()
+		if err == nil && s.Passed() > until {
+			entries, s.cursor = entries[:until+1-from], s.eng.log.From(until+1)
+		}
+		return entries, err
+	})
+}
+
+// Skim is NextUntil for a subscriber that has no use for the batches with some brief terms. It may give those as
+// skipped, which last until the next call. It has caught up when it returns neither kind.
+func (s *Subscription) Skim(needless causal.BriefTerms, until uint64, room []Event) ([]Event, []wal.Skipped, error) {
+	var skipped []wal.Skipped
+	events, err := s.next(until, room, func(until uint64) ([]wal.Entry, error) {
+		err := s.cursor.Skim(&s.skim, needless, until)
+		skipped = s.skim.Skipped
+		return s.skim.Entries, err
+	})
+	return events, skipped, err
+}
+
+// next returns a reset if one is due, and otherwise the events of the entries that read gives, up to a position.
+func (s *Subscription) next(until uint64, room []Event, read func(until uint64) ([]wal.Entry, error)) ([]Event, error) {
 	eng := s.eng
 	if err := eng.Enter(); err != nil {
 		return nil, err
@@ -136,15 +161,12 @@ func (s *Subscription) NextUntil(until uint64, room []Event) ([]Event, error) {
 	if from > until {
 		return nil, nil
 	}
-	entries, err := s.cursor.Next()
+	entries, err := read(until)
 	if errors.Is(err, wal.ErrDropped) {
 		return s.skipToEnd(), nil
 	} else if err != nil {
 		s.cursor = eng.log.From(from)
 		return nil, eng.Explain(err)
-	}
-	if s.Passed() > until {
-		entries, s.cursor = entries[:until+1-from], eng.log.From(until+1)
 	}
 	events := append(room[:0], make([]Event, len(entries))...)
 	for i := range entries {

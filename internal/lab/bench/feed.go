@@ -166,7 +166,8 @@ func (b Feed) start(ctx context.Context, r *rig, prepare func() error) (*feeder.
 		origins = nil
 	}
 	r.say("seed %d; giving the member %d records", b.Seed, b.Records)
-	if err := config.Seeded.Write(ctx, member.DataDir(), r.plan.Catalog, seed.Past{Absence: origins}); err != nil {
+	past := seed.Past{Absence: origins, Indexed: records.IndexedFields[:b.extras().Indexes]}
+	if err := config.Seeded.Write(ctx, member.DataDir(), r.plan.Catalog, past); err != nil {
 		return nil, err
 	} else if err := prepare(); err != nil {
 		return nil, err
@@ -179,7 +180,7 @@ func (b Feed) start(ctx context.Context, r *rig, prepare func() error) (*feeder.
 	f, err := feeder.Start(ctx, config)
 	if err != nil {
 		return nil, err
-	} else if err := cmp.Or(b.extras().Declare(ctx, r.clients[0]), b.extras().Verify(ctx, r.clients[0], nil, r.plan)); err != nil {
+	} else if err := b.extras().Verify(ctx, r.clients[0], nil, r.plan); err != nil {
 		f.Close()
 		return nil, err
 	}

@@ -62,6 +62,8 @@ type Entry struct {
 	// Binding is set for Append, on an own entry that the replica acts on even before it is synced, as it does on a
 	// ban. A read-only start must not hold that back, so it is synced alone, and is never noted as pending.
 	Binding bool
+	// Terms may be set for Append, to the batch's, for Cursor.Skim.
+	Terms causal.BriefTerms
 	// Sealed is the caller's note of when it made the entry, for Options.BeforeWrite. It is not stored.
 	Sealed uint64
 

@@ -16,14 +16,16 @@ import (
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/storage/wal"
 	"depotledger.example/depot/internal/system/dictionary"
 )
 
 // One hold of the lock follows edits for a budget.Slice, or until it has followed stepEdits.
-const stepEdits = 4096
+// Passing over skippedPerEdit counts as following one.
+const stepEdits, skippedPerEdit = 4096, 8
 
-// roomEvents is more than the full load brings in followEvery.
-const roomEvents = 2048
+// roomEvents is as many as the log gives at once.
+const roomEvents = 1024
 
 // A follower applies the log's entries to all the indexes. The set's lock guards it.
 type follower struct {
@@ -31,7 +33,8 @@ type follower struct {
 	log     *engine.Subscription     // nil while there is no index
 	reached uint64                   // the position of the last event that every index has followed
 	pending []engine.Event           // read, and not yet followed
-	room    [roomEvents]engine.Event // for those
+	room    [roomEvents]engine.Event // for pending
+	skipped []wal.Skipped            // the batches among the pending ones that change no index
 	catalog *catalog                 // of the set's indexes, in their order
 	carried carried
 	rewinds rewinds
@@ -44,7 +47,7 @@ type follower struct {
 // restart makes the follower go on from whichever of the set's indexes is furthest behind.
 func (f *follower) restart() {
 	old := f.log
-	f.log, f.pending, f.reached = nil, nil, math.MaxUint64
+	f.log, f.pending, f.skipped, f.reached = nil, nil, nil, math.MaxUint64
 	var declarations []Declaration
 	for _, ix := range f.set.all() {
 		f.reached, declarations = min(f.reached, ix.Position), append(declarations, ix.Declaration)
@@ -97,24 +100,31 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	f.set.unsynced.forgetUpTo(f.set.eng.Log().Synced())
 	for edits, began := 0, time.Now(); edits < stepEdits && time.Since(began) < budget.Slice; {
 		if len(f.pending) == 0 {
-			if f.pending, err = f.log.NextUntil(now.Position, f.room[:]); err != nil {
+			f.pending, f.skipped, err = f.log.Skim(causal.BriefTerms(f.catalog.id), now.Position, f.room[:])
+			if err != nil {
 				return false, err
-			} else if len(f.pending) == 0 {
+			} else if len(f.pending)+len(f.skipped) == 0 {
 				if f.reached != now.Position {
 					runtime.Gosched() // the moment's last edit has yet to be announced
 				}
 				break
 			}
 		}
-		for _, ix := range indexes {
-			if err := ix.makeRoom(ctx, f.set.memtableBytes(len(indexes))); err != nil {
-				return false, f.set.eng.Explain(err)
+		if len(f.pending) > 0 {
+			for _, ix := range indexes {
+				if err := ix.makeRoom(ctx, f.set.memtableBytes(len(indexes))); err != nil {
+					return false, f.set.eng.Explain(err)
+				}
 			}
+			events, followed := f.followRun(now, indexes)
+			edits, f.reached = edits+max(followed, 1), f.pending[events-1].Position
+			clear(f.pending[:events]) // which would keep the log's buffers alive
+			f.pending = f.pending[events:]
 		}
-		events, followed := f.followRun(now, indexes)
-		edits, f.reached = edits+max(followed, 1), f.pending[events-1].Position
-		clear(f.pending[:events]) // which would keep the log's buffers alive
-		f.pending = f.pending[events:]
+		if len(f.pending) == 0 {
+			edits += len(f.skipped) / skippedPerEdit
+			f.reached = max(f.reached, f.passSkipped(math.MaxUint64))
+		}
 		for _, ix := range indexes {
 			ix.Position = max(ix.Position, f.reached)
 		}
@@ -122,9 +132,20 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 	return f.reached == now.Position, nil
 }
 
+// passSkipped notes the skipped batches that come before a position. It returns that of the last, or zero.
+func (f *follower) passSkipped(before uint64) (last uint64) {
+	n := 0
+	for ; n < len(f.skipped) && f.skipped[n].Position < before; n++ {
+		*f.carried.seen.At(f.skipped[n].Last.Origin), last = f.skipped[n].Last.Counter, f.skipped[n].Position
+	}
+	f.skipped = f.skipped[n:]
+	return last
+}
+
 // followRun applies at least the first of the pending events. It returns how many it has applied, and their edits.
 func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits int) {
 	defer f.run.Reset()
+	f.reached = max(f.reached, f.passSkipped(f.pending[0].Position))
 	if events, _ = f.run.Read(f.pending, nil); events == 0 {
 		f.followReset(&f.pending[0], now, indexes)
 		return 1, 0
@@ -135,6 +156,7 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 	})
 	for n := range f.run.Batches {
 		b := &f.run.Batches[n]
+		f.passSkipped(f.pending[b.Event].Position)
 		f.carried.noteBatch(&b.Batch)
 		for i := range b.Edits {
 			if f.queue.full() {
@@ -144,7 +166,6 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 			if strings.HasPrefix(e.Key, DeclarationPrefix) {
 				f.set.reconciled = false
 			}
-			f.set.unsynced.noteDocument(position, e.Key)
 			if f.catalog.mayChange(e) && !f.take(e, b.Dot(i), position, indexes) {
 				f.enqueue(&b.Batch, i, position, indexes)
 			}

@@ -134,6 +134,7 @@ func (s *Set) search(ctx context.Context, pace *pace, q *Query, p *plan, after *
 			return err
 		} else if from, err = p.lease(after); err == nil {
 			p.ix.queries.Add(1)
+			s.unsynced.listDocuments(s.eng.Log(), s.follower.reached)
 			changes = s.unsynced
 		}
 		return err

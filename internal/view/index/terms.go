@@ -21,7 +21,7 @@ import (
 
 const (
 	// idBytes makes it unlikely that any member of 600 ever takes one ID for another.
-	idBytes = 6
+	idBytes = len(causal.BriefTerms{})
 	// changesBytesMax bounds the rows in an edit. Larger ones cost every link more than a read costs its member.
 	changesBytesMax = 512
 )

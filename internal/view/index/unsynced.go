@@ -6,7 +6,10 @@ import (
 	"slices"
 	"sort"
 
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/storage/lsm"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // unsyncedMax and unsyncedBytesMax bound the lists of an unsynced, which have a second's edits if nobody asks for a sync.
@@ -22,11 +25,12 @@ const unsyncedMax, unsyncedBytesMax = 1 << 16, 2 << 20
 type unsynced struct {
 	durable uint64 // no later than the log's last sync
 	// Changes up to the position unlisted may be missing from the lists, so every answer waits for that.
-	unlisted  uint64
-	documents []changedDocument // in the order of the log
-	entries   []changedEntry    // the same
-	keys      []byte            // holds those of the latest entries
-	keyBytes  int               // of all the entries
+	unlisted    uint64
+	documents   []changedDocument // in the order of the log
+	documentsTo uint64            // the position up to which those have been listed
+	entries     []changedEntry    // the same
+	keys        []byte            // holds those of the latest entries
+	keyBytes    int               // of all the entries
 }
 
 type changedDocument struct{ position, hash uint64 }
@@ -51,23 +55,38 @@ func (u *unsynced) forgetUpTo(durable uint64) {
 // noteAll says that anything may have changed up to a position.
 func (u *unsynced) noteAll(position uint64) {
 	u.unlisted = max(u.unlisted, position)
-	if n := len(u.documents); n > 0 { // an entry's edit is among these
-		u.unlisted = max(u.unlisted, u.documents[n-1].position)
+	if n := len(u.entries); n > 0 {
+		u.unlisted = max(u.unlisted, u.entries[n-1].position)
 	}
-	u.documents, u.entries, u.keyBytes = nil, nil, 0
+	u.documents, u.documentsTo, u.entries, u.keyBytes = nil, 0, nil, 0
 }
 
 func (u *unsynced) lists(position uint64) bool { return position > max(u.durable, u.unlisted) }
 
-func (u *unsynced) noteDocument(position uint64, key string) {
-	if len(u.documents) == unsyncedMax {
-		u.noteAll(position)
-	} else if u.lists(position) {
-		u.documents = append(u.documents, changedDocument{position, maphash.String(documentSeed, key)})
+// listDocuments brings the list of documents up to a log position. Only a query needs it, so only a query does that.
+func (u *unsynced) listDocuments(log *wal.Log, until uint64) {
+	var keys codec.Texts
+	cursor := log.From(max(u.durable, u.unlisted, u.documentsTo) + 1)
+	for cursor.Position() <= until {
+		entries, err := cursor.Next()
+		if err != nil || len(entries) == 0 || until-entries[0].Position > unsyncedMax {
+			u.noteAll(until)
+			return
+		}
+		for i := range entries[:min(uint64(len(entries)), until+1-entries[0].Position)] {
+			e := &entries[i]
+			if e.Hole() || len(u.documents)+e.Edits > unsyncedMax {
+				u.noteAll(until)
+				return
+			}
+			for key := range causal.BatchKeys(e.Batch, &keys) {
+				u.documents = append(u.documents, changedDocument{e.Position, maphash.String(documentSeed, key)})
+			}
+		}
 	}
+	u.documentsTo = max(u.documentsTo, until)
 }
 
-// noteEntry comes after the noteDocument of its edit.
 func (u *unsynced) noteEntry(position uint64, ix *index, key []byte) {
 	const chunkBytes = 8 << 10
 	if len(u.entries) == unsyncedMax || u.keyBytes > unsyncedBytesMax {
