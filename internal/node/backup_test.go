@@ -60,7 +60,7 @@ func restored(t testing.TB, id *identity.Identity, backup []byte) (contents stri
 	for ; records.Valid(); records.Next() {
 		contents += fmt.Sprintln(records.Key(), records.Peek())
 	}
-	tombstones, _, queueErr := s.CountQueue("", 1<<30)
+	tombstones, _, _, queueErr := s.CountQueue("", 1<<30, func() {})
 	contents += fmt.Sprintln(s.Progress().Clock, tombstones)
 	must(t, errors.Join(records.Close(), queueErr, s.Close()))
 	return contents, nil

@@ -249,7 +249,7 @@ func (w *transferWorld) settle() {
 				w.fail("depot %d keeps a stable tombstone of %q: %v", i, key, causaltest.Describe(record.Versions))
 			}
 		}
-		if n, _, _ := d.Store().CountQueue("", 1<<30); n > 0 {
+		if n, _, _, _ := d.Store().CountQueue("", 1<<30, func() {}); n > 0 {
 			w.fail("depot %d has %d entries in its queue", i, n)
 		}
 	}
