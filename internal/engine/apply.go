@@ -97,7 +97,7 @@ func (g *group) record(b *causal.Batch, i int) {
 	}
 	g.eng.garbage.notice(dot, e)
 	if g.eng.hooks.Applying != nil {
-		g.eng.hooks.Applying(e, dot.Origin, b.Time)
+		g.eng.hooks.Applying(e, dot, b.Time)
 	}
 	if e.Tombstone {
 		g.writes.Enqueue(dot, e.Key)

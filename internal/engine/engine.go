@@ -101,8 +101,8 @@ type Hooks struct {
 	// Admit is asked of each value that is to go into the log or a record, while the write lock is held.
 	// If it refuses one, a peer's batch is dropped for a later replay to bring again.
 	Admit func(key string, value []byte) error
-	// Applying is shown each edit of a record, with its origin and that one's time, while the write lock is held. It must clone a key to keep it.
-	Applying func(e *causal.Edit, origin causal.Origin, made int64)
+	// Applying is shown each edit of a record, with its dot and its origin's time, while the write lock is held. It must clone a key to keep it.
+	Applying func(e *causal.Edit, dot causal.Dot, made int64)
 	// Prefetch is told of a key that Applying will soon be shown.
 	Prefetch func(key string)
 	// Installing is called, with the write lock held, before a state delta or a repair changes records.

@@ -96,8 +96,8 @@ func New(eng *engine.Engine, db *kv.DB) *Conflicts {
 }
 
 // Applying is engine.Hooks.Applying.
-func (c *Conflicts) Applying(e *causal.Edit, origin causal.Origin, made int64) {
-	c.suspects.notice(e, origin, made)
+func (c *Conflicts) Applying(e *causal.Edit, dot causal.Dot, made int64) {
+	c.suspects.notice(e, dot, made)
 }
 
 // Prefetch is engine.Hooks.Prefetch.

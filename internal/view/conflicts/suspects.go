@@ -25,14 +25,14 @@ const (
 	restlessRounds = 2
 
 	// The waiting keys, and the table of recent edits, take these shares of the memory budget.
-	suspectsMemoryShare, recentEditsMemoryShare = 128, 640
+	suspectsMemoryShare, recentEditsMemoryShare = 128, 512
 	// suspectBytes is about what a waiting key takes, apart from its text.
 	suspectBytes = 56
 )
 
 // suspects chooses, as edits are applied, the keys that may have gained or lost a conflict. Of two edits
 // that conflict, take the one that comes here second. Its origin had the first, and then flagged it; or was
-// behind, and flagged it; or it is late; or it was made while the first was still spreading.
+// behind, and flagged it; or it is late; or it was made while the first was still spreading, and does not await that.
 // That goes by wall clocks, and so is only a guess. A sweep makes up for every edit that it passes over (R26).
 type suspects struct {
 	calm    int
@@ -63,11 +63,11 @@ func (s *suspects) init(memory int64) {
 	s.wake, s.waiting, s.takenAt = signal.NewNudge(), map[string]*int64{}, time.Now()
 	s.calm, s.roomMax = int(min(memory/calmEditBytes, calmEditsMax)), memory/suspectsMemoryShare
 	s.room, s.allowance = s.roomMax, s.calm
-	s.recent = recentEdits{maphash.MakeSeed(), make([]recentLine, max(memory/recentEditsMemoryShare/recentBucketBytes, 64))}
+	s.recent = recentEdits{maphash.MakeSeed(), make([]recentBucket, max(memory/recentEditsMemoryShare/recentBucketBytes, 64))}
 }
 
 // notice is told of every edit, and of its origin's time for it. It needs the write lock.
-func (s *suspects) notice(e *causal.Edit, origin causal.Origin, made int64) {
+func (s *suspects) notice(e *causal.Edit, dot causal.Dot, made int64) {
 	if s.edits%64 == 0 || s.edits < s.calm {
 		s.now = time.Now().UnixMilli()
 		s.wake.Send()
@@ -76,11 +76,10 @@ func (s *suspects) notice(e *causal.Edit, origin causal.Origin, made int64) {
 	late, spread := s.now-made > lateAfter.Milliseconds(), spreadWithin
 	if late {
 		s.late, s.lateBytes = s.late+1, s.lateBytes+int64(suspectBytes+len(e.Key))
-		if s.flooded = s.flooded || s.lateBytes > s.roomMax/2; !s.flooded {
-			spread = lateSpreadWithin
-		}
+		s.flooded, spread = s.flooded || s.lateBytes > s.roomMax/2, lateSpreadWithin
 	}
-	suspect := s.recent.add(e.Key, origin, min(made, s.now), s.now, spread) || e.Contested || late
+	// A flood is left to the sweep that follows it, and would only push the prompt edits out of the table.
+	suspect := late && s.flooded || s.recent.add(e, dot, min(made, s.now), s.now, spread) || e.Contested || late
 	if s.room > 0 && (suspect && !(late && s.flooded) || s.edits <= s.allowance) {
 		s.keep(e.Key)
 	} else if s.dropped = s.dropped || suspect; !s.passedOver.Load() {
@@ -153,51 +152,58 @@ func (s *suspects) unchecked(limit int) (keys []string, all bool) {
 // recentEdits remembers which keys have an edit that may still be spreading, in one cache line for each look.
 type recentEdits struct {
 	seed    maphash.Seed
-	buckets []recentLine
+	buckets []recentBucket
 }
 
 // A recentBucket holds, of the keys that hash to it, those whose edits will have spread last.
-type recentBucket [10]struct {
+type recentBucket [8]struct {
 	fingerprint uint16
 	spreadBy    uint16 // in ticks, which wrap
-	writer      uint16 // a hash of the one origin of the edits that are spreading, or zero if they have several
-}
-
-// A recentLine keeps a bucket within one cache line.
-type recentLine struct {
-	recentBucket
-	_ uint32
+	// writer and dot are hashes of the origin and the dot of the key's last edit.
+	// They are zero unless that edit's origin had all the others that are spreading.
+	writer, dot uint16
 }
 
 const recentBucketBytes, tickMillis = 64, 256
 
 func (r *recentEdits) bucket(key string) (_ *recentBucket, fingerprint uint16) {
 	hash := maphash.String(r.seed, key)
-	return &r.buckets[hash>>32*uint64(len(r.buckets))>>32].recentBucket, uint16(hash)
+	return &r.buckets[hash>>32*uint64(len(r.buckets))>>32], uint16(hash)
 }
 
-// add notes an edit that has just arrived, and will take some time to spread.
-// It reports whether the edit was made before its key's earlier ones had, unless those are all of its own origin.
-func (r *recentEdits) add(key string, origin causal.Origin, made, now int64, spread time.Duration) (concurrent bool) {
-	bucket, fingerprint := r.bucket(key)
+// shortHash is never zero.
+func shortHash(n uint64, fingerprint uint16) uint16 {
+	return max(1, uint16((n^uint64(fingerprint))*0x9e3779b97f4a7c15>>48))
+}
+
+func dotHash(d causal.Dot, fingerprint uint16) uint16 {
+	return shortHash(uint64(d.Origin)+d.Counter<<16, fingerprint)
+}
+
+// add notes an edit that has just arrived, and will take some time to spread. It reports whether the edit was made
+// before its key's earlier ones had, unless its origin is known to have had them all: it made or awaits the last.
+func (r *recentEdits) add(e *causal.Edit, dot causal.Dot, made, now int64, spread time.Duration) (concurrent bool) {
+	bucket, fingerprint := r.bucket(e.Key)
 	// Ages are counted back from the latest time that an entry can have, so one that has wrapped is soon the oldest.
 	latest := now + lateSpreadWithin.Milliseconds()
 	age := func(i int) uint16 { return uint16(latest/tickMillis) - bucket[i].spreadBy }
 	spreadBy, oldest := now+spread.Milliseconds(), uint32(0) // the greatest age, above its place
-	writer := max(1, uint16((uint64(origin)^uint64(fingerprint))*0x9e3779b97f4a7c15>>48))
+	writer := shortHash(uint64(dot.Origin), fingerprint)
 	for i := range bucket {
-		if bucket[i].fingerprint == fingerprint {
+		if known := &bucket[i]; known.fingerprint == fingerprint {
 			earlier := latest - int64(age(i))*tickMillis
-			bucket[i].spreadBy = uint16(max(earlier, spreadBy) / tickMillis)
-			if concurrent = made <= earlier && bucket[i].writer != writer; concurrent {
-				writer = 0
+			isLast := func(a causal.Awaited) bool { return dotHash(a.Dot, fingerprint) == known.dot }
+			concurrent = made <= earlier && known.writer != writer && !slices.ContainsFunc(e.Awaits, isLast)
+			known.spreadBy, known.writer, known.dot = uint16(max(earlier, spreadBy)/tickMillis), 0, 0
+			if !concurrent {
+				known.writer, known.dot = writer, dotHash(dot, fingerprint)
 			}
-			bucket[i].writer = writer
 			return concurrent
 		}
 		oldest = max(oldest, uint32(age(i))<<16|uint32(i))
 	}
-	oldest &= 1<<16 - 1
-	bucket[oldest].fingerprint, bucket[oldest].spreadBy, bucket[oldest].writer = fingerprint, uint16(spreadBy/tickMillis), writer
+	place := &bucket[uint16(oldest)]
+	place.fingerprint, place.spreadBy = fingerprint, uint16(spreadBy/tickMillis)
+	place.writer, place.dot = writer, dotHash(dot, fingerprint)
 	return false
 }

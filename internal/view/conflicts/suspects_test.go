@@ -19,10 +19,10 @@ func TestOnlyRestlessKeysAreLeftWaiting(t *testing.T) {
 		round := func(all bool, want []string, suspected ...string) {
 			t.Helper()
 			for i := range 2 * s.calm {
-				s.notice(&causal.Edit{Key: fmt.Sprint(time.Now(), i)}, 1, time.Now().UnixMilli())
+				s.notice(&causal.Edit{Key: fmt.Sprint(time.Now(), i)}, causal.Dot{Origin: 1, Counter: 1}, time.Now().UnixMilli())
 			}
 			for _, key := range suspected {
-				s.notice(&causal.Edit{Key: key, Contested: true}, 1, time.Now().UnixMilli())
+				s.notice(&causal.Edit{Key: key, Contested: true}, causal.Dot{Origin: 1, Counter: 1}, time.Now().UnixMilli())
 			}
 			time.Sleep(time.Second)
 			got := slices.DeleteFunc(s.take(time.Second, all).keys, func(key string) bool { return key != "hot" && key != "cold" })
@@ -39,7 +39,7 @@ func TestOnlyRestlessKeysAreLeftWaiting(t *testing.T) {
 }
 
 func TestARunOfEditsIsSuspectedOnlyOnceAnotherOriginHasJoinedIt(t *testing.T) {
-	recent := recentEdits{maphash.MakeSeed(), make([]recentLine, 1)}
+	recent := recentEdits{maphash.MakeSeed(), make([]recentBucket, 1)}
 	const york, leeds, start = 1 << 40, 2 << 40, 1_800_000_000_000
 	for i, edit := range []struct {
 		origin    causal.Origin
@@ -47,7 +47,29 @@ func TestARunOfEditsIsSuspectedOnlyOnceAnotherOriginHasJoinedIt(t *testing.T) {
 		suspected bool
 	}{{york, 0, false}, {york, 1, false}, {leeds, 2, true}, {leeds, 3, true}, {york, 20, false}, {york, 21, false}, {leeds, 22, true}} {
 		at := start + 1000*edit.second
-		if got := recent.add("wagon/7", edit.origin, at, at, spreadWithin); got != edit.suspected {
+		dot := causal.Dot{Origin: edit.origin, Counter: uint64(i + 1)}
+		if got := recent.add(&causal.Edit{Key: "wagon/7"}, dot, at, at, spreadWithin); got != edit.suspected {
+			t.Errorf("edit %d is suspected: %v", i, got)
+		}
+	}
+}
+
+func TestAnEditThatAwaitsTheLastIsNotSuspectedUnlessThatWas(t *testing.T) {
+	recent := recentEdits{maphash.MakeSeed(), make([]recentBucket, 1)}
+	const at = 1_800_000_000_000
+	york, leeds, hull := causal.NewOrigin(1, 7), causal.NewOrigin(2, 7), causal.NewOrigin(3, 7)
+	for i, edit := range []struct {
+		dot, awaits causal.Dot
+		suspected   bool
+	}{
+		{causal.Dot{Origin: york, Counter: 1}, causal.Dot{}, false},
+		{causal.Dot{Origin: leeds, Counter: 1}, causal.Dot{Origin: york, Counter: 1}, false},
+		{causal.Dot{Origin: leeds, Counter: 2}, causal.Dot{Origin: leeds, Counter: 1}, false},
+		{causal.Dot{Origin: hull, Counter: 1}, causal.Dot{Origin: leeds, Counter: 1}, true},
+		{causal.Dot{Origin: york, Counter: 2}, causal.Dot{Origin: hull, Counter: 1}, true},
+	} {
+		e := causal.Edit{Key: "wagon/7", Awaits: []causal.Awaited{{Dot: edit.awaits}}}
+		if got := recent.add(&e, edit.dot, at, at, spreadWithin); got != edit.suspected {
 			t.Errorf("edit %d is suspected: %v", i, got)
 		}
 	}
@@ -68,7 +90,7 @@ func BenchmarkNotice(b *testing.B) {
 	const perSecond = 25_000
 	made := time.Now().UnixMilli()
 	for i := 0; b.Loop(); i++ {
-		if s.notice(&edits[i%len(edits)], causal.Origin(i%600), made+int64(i)*1000/perSecond); i%perSecond == 0 {
+		if s.notice(&edits[i%len(edits)], causal.Dot{Origin: causal.Origin(i % 600), Counter: 1}, made+int64(i)*1000/perSecond); i%perSecond == 0 {
 			s.take(time.Second, true)
 		}
 	}
