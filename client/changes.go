@@ -52,6 +52,9 @@ type ChangesPage struct {
 	Edits []Edit `json:"changes"`
 	Next  string `json:"next"` // the position to ask from next
 	More  bool   `json:"more"` // and to do so at once, even if this page is empty
+	// GoneBefore is set on a page from the start, if the replica has had edits that its feed no longer has.
+	// It is about when the feed now begins.
+	GoneBefore *time.Time `json:"gone_before,omitempty"`
 }
 
 // A ChangesOption changes one read of the feed.

@@ -21,6 +21,8 @@ type Document struct {
 	Conflicts []Conflict      `json:"conflicts"`
 	// Partial says that concurrent patches have made the document too large to read at once.
 	Partial bool `json:"partial,omitempty"`
+	// Missing has the paths of the fields that its schemas require and that it lacks, as after a delete that met a patch.
+	Missing []string `json:"missing,omitempty"`
 	// ETag is for [IfMatch] or [Op.IfMatch]. A missing or partial document has none.
 	ETag string `json:"etag,omitempty"`
 	// Increments names those that the document has had, if a scan asked for that. It is for [Keys.Increments].

@@ -62,7 +62,7 @@ var layers = [][]string{
 	{"system/membership"},
 	{"kv", "system/baseline", "transfer"},
 	{"system/declared"},
-	{"auth/role", "auth/issuer", "edge/link"},
+	{"system/required", "auth/role", "auth/issuer", "edge/link"},
 	{"gc", "purge", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},

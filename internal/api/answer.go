@@ -146,6 +146,7 @@ func (a *answer) item(it replica.Item, most int) {
 	a.etag(it)
 	if document.IsKey(it.Key) {
 		a.document(it.Document)
+		a.missing(it)
 		a.increments(it.Document.Increments)
 		a.raw("}")
 		return

@@ -36,6 +36,7 @@ import (
 	"depotledger.example/depot/internal/schema"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/declared"
+	"depotledger.example/depot/internal/system/required"
 	"depotledger.example/depot/internal/view/index"
 )
 
@@ -102,9 +103,10 @@ type server struct {
 	metrics *metrics.Metrics
 	routes  map[string][]route // by path
 
-	issuers *declared.View[*issuer.Verifier]
-	blocks  *declared.View[issuer.Blocks]
-	schemas *declared.View[*schema.Rules]
+	issuers  *declared.View[*issuer.Verifier]
+	blocks   *declared.View[issuer.Blocks]
+	schemas  *declared.View[*schema.Rules]
+	required *declared.View[*required.Fields]
 
 	deadlines  deadlines
 	rechecks   rechecks
@@ -168,7 +170,7 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 
 		issuers: declared.NewView(declared.Issuers, issuer.NewVerifier),
 		blocks:  declared.NewView(declared.Blocks, issuer.ReadBlocks),
-		schemas: declared.NewView(declared.Schemas, new(schemaCompiler).rules),
+		schemas: declared.NewView(declared.Schemas, new(schemaCompiler).rules), required: required.NewView(),
 	}
 	sources.CertificateExpiry, sources.Bytes, sources.Watchers, sources.ErrorCodes = id.Expiry, s.bytes, s.watchers, problemCodes()
 	s.metrics = metrics.New(sources)

@@ -38,8 +38,10 @@ func (c *call) changes() error {
 	}
 	page, at, err := c.readChanges(after, want)
 	if err == nil && wait > 0 && isQuiet(page) {
+		goneBefore := page.GoneBefore
 		want.After, want.Now = page.Next, false
 		page, at, err = c.awaitChanges(after, asked, want, wait)
+		page.GoneBefore = goneBefore
 	}
 	if err != nil {
 		return err
@@ -51,6 +53,9 @@ func (c *call) changes() error {
 	a := c.begin(http.StatusOK, jsonType)
 	a.raw(`{"changes":`).list(len(page.Edits), func(i int) { a.change(&page.Edits[i], want.Documents) })
 	a.raw(`,"next":`).quote(c.position(page.Next))
+	if !page.GoneBefore.IsZero() {
+		a.buf = append(appendTime(a.raw(`,"gone_before":"`).buf, page.GoneBefore.UTC()), '"')
+	}
 	a.raw(`,"more":`).raw(strconv.FormatBool(page.More)).raw("}\n").end()
 	return nil
 }

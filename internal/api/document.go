@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/system/required"
 )
 
 // A space is what a client's key is stored under: nothing for a value, and a prefix for a document.
@@ -74,6 +75,15 @@ func (a *answer) document(v document.View) {
 		a.raw(`,"partial":true`)
 	}
 }
+
+// missing writes the fields that a document's schemas require, and that it lacks.
+func (a *answer) missing(it replica.Item) {
+	if paths := it.Document.Missing(a.requiredFields().Of(it.Key)); len(paths) > 0 {
+		a.raw(`,"missing":`).list(len(paths), func(i int) { a.quote(paths[i]) })
+	}
+}
+
+func (s *server) requiredFields() *required.Fields { return s.required.Of(s.backend.LastDeclared()) }
 
 // json writes text that is JSON already, a piece at a time.
 func (a *answer) json(text []byte) {

@@ -69,6 +69,7 @@ func (c *call) scan() error {
 		Limit:         q.limit(scanLimitDefault, scanLimitMax),
 		ConflictsOnly: q.flag("conflicts"),
 		NoContexts:    q.noContexts(),
+		Required:      c.requiredFields().Of,
 	}
 	increments := q.flag("increments")
 	after, err := c.session()

@@ -37,6 +37,9 @@ type Query struct {
 	Until         string // the last key that may be chosen; empty for no bound
 	Limit         int
 	ConflictsOnly bool
+	// Required, unless it is nil, names the fields that a key's document must have. ConflictsOnly then also chooses
+	// the documents that lack one.
+	Required func(key string) []string
 	// Within, unless it is nil, is the only part of Prefix that is wanted. No page names a key outside it, even as its Next.
 	Within keyset.Set
 	// Reverse goes from the greatest key to the least. After and Until follow that order.
@@ -48,6 +51,22 @@ type Query struct {
 	// Stored asks for values as dictionary.Values.Comparable gives them, and for no contexts.
 	// Documents are merged all the same, since each replica rewrites their patches when it likes.
 	Stored bool
+}
+
+// SourcesMin returns the fewest values and running sums that a key's record must have to be chosen.
+func (q Query) SourcesMin(key string) int {
+	if !q.ConflictsOnly || q.Required != nil && len(q.Required(key)) > 0 {
+		return 1
+	}
+	return 2
+}
+
+// Chooses reports whether an item, whose key is in range, belongs on a page.
+func (q Query) Chooses(item *Item) bool {
+	if !q.ConflictsOnly || item.Conflicted() {
+		return item.Exists()
+	}
+	return q.Required != nil && len(item.Document.Missing(q.Required(item.Key))) > 0
 }
 
 // A Shortlist is the only keys that a scan need visit, in the scan's order.
@@ -280,7 +299,7 @@ func (p *pageMaker) add(ctx context.Context, key string, record store.Record, ta
 	}
 	var item Item
 	switch {
-	case narrow && len(whole.Siblings())+len(whole.Sums) < how.siblingsMin:
+	case narrow && len(whole.Siblings())+len(whole.Sums) < p.q.SourcesMin(key):
 	case narrow && p.q.KeysOnly && !p.q.ConflictsOnly && !document.IsKey(key) && len(whole.Siblings()) > 0:
 		p.page.Items = append(p.page.Items, Item{Key: key}) // with no value decoded
 		p.bytes += len(key)
@@ -295,7 +314,7 @@ func (p *pageMaker) add(ctx context.Context, key string, record store.Record, ta
 	if p.bytes += item.Memory(); item.Rest != nil {
 		p.bytes = pageBytesMax
 	}
-	if item.Exists() && (item.Conflicted() || !p.q.ConflictsOnly) { // a document's patches may agree
+	if p.q.Chooses(&item) { // a document's patches may agree
 		if p.q.KeysOnly {
 			item.Close()
 			item = Item{Key: key}

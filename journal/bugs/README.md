@@ -312,6 +312,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Erase1: Deleted names stayed in the compression dictionaries](bug-erase1-deleted-names-stay-in-the-dictionaries.md) | 2027-01-10 | Fixed |
 | [Expiry1: Sightings forgave a stuck member](bug-expiry1-sightings-forgive.md) | 2027-01-05 | Fixed |
 | [Extreme1: An edge's losing `$max` cuts the best value that survives](bug-extreme1-edge-cuts-for-a-lost-value.md) | 2027-01-09 | Fixed |
+| [Feed1: A feed whose edits had gone looked empty](bug-feed1-gone-history-looked-empty.md) | 2027-01-10 | Fixed |
 | [Field1: The test of a run across machines failed on a starved machine](bug-field1-start-chosen-too-soon.md) | 2027-01-09 | Fixed |
 | [Folds1: A counter that release 1.0 has folded can still lose its total](bug-folds1-old-folds.md) | 2027-01-05 | Fixed |
 | [Forks1: Writes that nobody can compare were dropped, and may now show twice](bug-forks1-trail-out-of-reach.md) | 2027-01-05 | Replaced by [finding forks](../forks.md) |
@@ -812,6 +813,7 @@ Its status is `Fixed` or `Open`, or `Withdrawn` if the promise that it broke has
 | [Stress7: Peers' large batches took a small member past twice its memory](bug-stress7-large-batches-from-peers.md) | 2027-01-09 | Fixed |
 | [Stress7b: Large batches can still take a small member past twice its memory](bug-stress7b-links-read-large-blocks.md) | 2027-01-09 | Open |
 | [Stress8: A flood of batches got few of them made](bug-stress8-flood-of-batches.md) | 2027-01-09 | Fixed |
+| [Stump1: What a delete left of a patched document was listed nowhere](bug-stump1-stumps-were-not-listed.md) | 2027-01-10 | Fixed |
 | [T1: A patch after a read spun on a core](bug-t1-patch-spins.md) | 2027-01-05 | Fixed |
 | [T2: One document with large cuts made every state delta fail](bug-t2-large-cuts.md) | 2027-01-05 | Fixed |
 | [Tablet1: flush() succeeded for saves that were gone](bug-tablet1-flush-after-eviction.md) | 2027-01-09 | Fixed |

@@ -41,6 +41,8 @@ export interface Document {
   conflicts: Conflict[];
   /** Concurrent patches have made it too large to read at once, and some of them are left out. */
   partial: boolean;
+  /** The paths of the fields that its schemas require and that it lacks, as after a delete that met a patch. */
+  missing?: string[];
   /** It holds a number of 2^53 or more, such as a large count, which JavaScript may have rounded. */
   rounded: boolean;
   etag?: string;
@@ -89,6 +91,8 @@ export interface Changes {
   changes: Change[];
   next: string;
   more: boolean;
+  /** On a page from the start, if the replica has had edits that its feed no longer has: about when the feed now begins. */
+  gone_before?: string;
 }
 
 /** What the replica must hold for an op's key. If it does not, the whole batch fails with "precondition_failed". */

@@ -56,8 +56,9 @@ export function parseItem({ key, context = "", etag, siblings, partial = false }
   };
 }
 
-export function parseDocument({ key, context = "", etag, doc, conflicts, partial = false }: any): Document {
-  return { key, context, etag, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded: holdsUnsafe(doc) || holdsUnsafe(conflicts) };
+export function parseDocument({ key, context = "", etag, doc, conflicts, missing, partial = false }: any): Document {
+  const rounded = holdsUnsafe(doc) || holdsUnsafe(conflicts);
+  return { key, context, etag, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded, ...(missing && { missing }) };
 }
 
 export function parseChanges(page: Changes): Changes {

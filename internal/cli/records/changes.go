@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"depotledger.example/depot/client"
@@ -32,7 +33,7 @@ type ChangesCmd struct {
 
 func (*ChangesCmd) Help() string {
 	return display.Help("Prints every edit in the order that this member delivered them, and then the position to go on from. "+
-		"The member keeps edits for as long as its --keep-changes says.",
+		"The member keeps edits for as long as its --keep-changes says. Without --after, it exits with 1 if earlier ones have gone.",
 		"depot changes wagon/7",
 		"depot changes --after now --follow --json")
 }
@@ -42,6 +43,7 @@ func (c *ChangesCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clien
 	if c.IncludeDocs {
 		opts = append(opts, client.IncludeDocs())
 	}
+	var gone error
 	for begun := false; ; begun = true {
 		page, err := depot.Changes(ctx, c.After, c.Prefix, changesPage, opts...)
 		if gap, refused := errors.AsType[*client.Error](err); refused && gap.Resume != "" {
@@ -52,6 +54,14 @@ func (c *ChangesCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clien
 				t.Notef("to go on from here: --after %s", c.After)
 			}
 			return err
+		}
+		if page.GoneBefore != nil {
+			gone = fmt.Errorf("the feed no longer has the edits from before %s; give --after to read on from a position, "+
+				"and the member a longer --keep-changes", display.Timestamp(*page.GoneBefore))
+			if c.Follow { // which may never end
+				t.Notef("%v", gone)
+				gone = nil
+			}
 		}
 		for _, e := range page.Edits {
 			if !c.JSON {
@@ -66,7 +76,7 @@ func (c *ChangesCmd) Run(ctx context.Context, t *terminal.Terminal, depot *clien
 		c.After = cmp.Or(page.Next, c.After)
 		if ctx.Err() != nil || !page.More && !c.Follow {
 			t.Notef("to go on from here: --after %s", c.After)
-			return nil
+			return gone
 		}
 		if c.Follow && !begun { // from the second call, so that Ctrl-C has a position to print
 			opts = append(opts, client.Wait(changesWait))

@@ -14,7 +14,8 @@ import (
 type ConflictsCmd struct{ listing }
 
 func (*ConflictsCmd) Help() string {
-	return display.Help("Lists the keys that were edited concurrently, and that nobody has merged yet, and each conflicting field of a document. depot resolve settles one.",
+	return display.Help("Lists the keys that were edited concurrently, and that nobody has merged yet, and each conflicting field of a document. depot resolve settles one. "+
+		"It also lists each field that a schema requires and a document lacks, as after a delete that met a patch.",
 		"depot conflicts",
 		"depot conflicts wagon/ --json")
 }
@@ -34,6 +35,9 @@ func (c *ConflictsCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cli
 				members = append(members, v.Member)
 			}
 			rows += conflictRow(doc.Key+" "+display.Preview([]byte(conflict.Path)), members)
+		}
+		for _, path := range doc.Missing {
+			rows += doc.Key + " " + display.Preview([]byte(path)) + "\t0\t(missing, though its schema requires it)\n"
 		}
 		if doc.Partial && rows == "" {
 			return doc.Key + "\t?\t(a read leaves it out: remove large fields)\n"

@@ -30,6 +30,8 @@ export function Document({ item, form = emptyForm, setForm, write, children }) {
     ${item.doc === null && html`<p class="quiet">There is no such document. Add a field and save to make it.</p>`}
     ${item.partial && html`<p class="notice warning">This document is too large to read at once, and some changes are left out. Remove fields to see more.</p>`}
     <ul class="fields">
+      ${item.missing && html`<p class="notice warning">This document lacks ${item.missing.join(", ")}, which its schema requires.
+        It may have been deleted at one depot while it was edited at another. Add what it lacks, or delete it.</p>`}
       ${item.conflicts.map((conflict, i) => html`<${Contested} key=${conflict.path} id="conflict-${i}" conflict=${conflict} edit=${edits.get(conflict.path)}
         outer=${item.conflicts.find(({ path }) => inside(conflict.path, path))} setEdit=${editor(conflict.path)} />`)}
       ${rows.map((row, i) => html`<${Field} key=${row.path} id="field-${i}" row=${row} edit=${edits.get(row.path)} setEdit=${editor(row.path)}

@@ -141,14 +141,20 @@ const Keys = ({ items, changed, place: { route, space, open } }) => html`<ul cla
   ${items.map((item) => html`<li key=${item.key} class=${changed.has(item.key) ? "changed" : null}>
     <a href=${link({ ...route, key: item.key, docs: route.view === "conflicts" && space.docs })} aria-current=${item.key === open ? "true" : null}>
       <b>${item.key}</b>
-      ${isConflicted(item) && html`<span class="badge">${space.docs ? count(item.conflicts.length, "conflict") : `${item.siblings.length} siblings`}</span>`}
+      ${isConflicted(item) && html`<span class="badge">${badge(item)}</span>`}
       ${item.siblings?.length === 1 && html`<span class="quiet">${item.siblings[0].member}</span>`}
       <code class="quiet">${summary(item)}</code>
     </a>
   </li>`)}
 </ul>`;
 
-function summary({ doc, conflicts, siblings }) {
+function badge({ conflicts, siblings }) {
+  if (siblings) return `${siblings.length} siblings`;
+  return conflicts.length > 0 ? count(conflicts.length, "conflict") : "incomplete";
+}
+
+function summary({ doc, conflicts, missing, siblings }) {
+  if (missing && conflicts.length === 0) return "lacks " + missing.slice(0, 12).map((path) => label(path)).join(", ");
   if (conflicts?.length > 0) return "in " + conflicts.slice(0, 12).map((c) => label(c.path)).join(", ");
   if (siblings?.length > 1) return "from " + siblings.slice(0, 12).map((s) => s.member).join(", ");
   const value = siblings?.[0] ?? (doc && { value: doc });

@@ -47,7 +47,7 @@ func (v *Reader) Scan(ctx context.Context, after engine.Session, q kv.Query) (kv
 			break
 		} else if err != nil {
 			return kv.Page{}, engine.Session{}, err
-		} else if !item.Exists() || q.ConflictsOnly && !item.Conflicted() { // only a merge shows that of a document
+		} else if !q.Chooses(&item) { // only a merge shows that of a document
 			continue
 		} else if q.KeysOnly {
 			item = kv.Item{Key: r.key}
@@ -118,7 +118,7 @@ func (s *scan) add(key string, stored, overlaid []byte) error {
 	if wire.HasMarker(r.record.Versions) && s.q.ConflictsOnly { // a member lists no conflict for it either
 		r.record = causal.Record{}
 	}
-	if sources := len(r.record.Versions) + len(r.record.Sums); sources > 1 || sources == 1 && !s.q.ConflictsOnly {
+	if len(r.record.Versions)+len(r.record.Sums) >= s.q.SourcesMin(key) {
 		s.rows = append(s.rows, r)
 	}
 	s.last, s.passed, s.bytes = key, s.passed+1, s.bytes+r.bytes()

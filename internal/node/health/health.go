@@ -67,6 +67,8 @@ type Facts struct {
 	RecoveringEdits, RetriesInDoubt bool
 	// LogDamaged says that the log in use has unreadable entries.
 	LogDamaged bool
+	// ChangesCutShort says that the log's limit has dropped edits which the feed was to keep.
+	ChangesCutShort bool
 	// StrandedLogs are the folders of logs that were set aside, and may hold edits that are nowhere else.
 	// StrandedEdits counts the own ones that they are known to have held.
 	StrandedLogs  []string
@@ -115,7 +117,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, narrowLine, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, changesCutShort, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, narrowLine, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}
@@ -242,6 +244,15 @@ func logDamage(f Facts) *Condition {
 			"check the disk; the condition ends when those entries leave the log"}
 	}
 	return nil
+}
+
+func changesCutShort(f Facts) *Condition {
+	if !f.ChangesCutShort {
+		return nil
+	}
+	return &Condition{"changes_cut_short", Warning, "the log has reached --log-limit, and dropped edits sooner than --keep-changes says",
+		"a reader of the feed that is away for less than that time may get position_gone",
+		"raise --log-limit, or shorten --keep-changes"}
 }
 
 func noRoom(f Facts) *Condition {

@@ -24,6 +24,9 @@ func (c *Conflicts) save(b engine.Tables) {
 			checkpoint = codec.AppendBytes(appendTime(s.clock.Append(checkpoint), s.began), s.from)
 		}
 	}
+	if c.requiredDigest != "" {
+		checkpoint = codec.AppendBytes(checkpoint, c.requiredDigest)
+	}
 	b.SetConflictCheckpoint(checkpoint)
 	c.savedAt = time.Now()
 }
@@ -39,6 +42,9 @@ func (c *Conflicts) load() {
 		if *kind = (sweeps{owed: owed}); r.Bool() {
 			kind.sweep = &sweep{clock: causal.ReadClock(r), began: time.UnixMilli(int64(r.Uint())), from: string(r.Bytes())}
 		}
+	}
+	if r.More() {
+		c.requiredDigest = string(r.Bytes())
 	}
 	if !known || r.Done() != nil { // nothing suggests that the whole store is urgent
 		c.checked, c.urgent, c.routine = nil, sweeps{}, sweeps{owed: true}

@@ -19,6 +19,8 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
+	"depotledger.example/depot/internal/system/declared"
+	"depotledger.example/depot/internal/system/required"
 )
 
 const (
@@ -38,11 +40,13 @@ const (
 
 // Conflicts is the index of the records that have one (R26). Edits are applied without reading
 // their records, so one goroutine keeps it afterwards: it reads the suspects at once, and sweeps
-// the whole store for the rest. See journal/conflict-index.md.
+// the whole store for the rest. A document that lacks a required field is listed too. See journal/conflict-index.md.
 type Conflicts struct {
 	eng      *engine.Engine
 	db       *kv.DB
 	suspects suspects
+	declared *declared.Store
+	view     *declared.View[*required.Fields]
 	count    atomic.Int64
 	counted  atomic.Bool
 
@@ -50,8 +54,9 @@ type Conflicts struct {
 	conflictState
 
 	// These are the goroutine's own.
-	task   budget.Task
-	rested time.Duration // by the task, in all
+	required *required.Fields // as of the last look at the suspects
+	task     budget.Task
+	rested   time.Duration // by the task, in all
 }
 
 type conflictState struct {
@@ -60,6 +65,7 @@ type conflictState struct {
 	urgent, routine sweeps
 	checked         causal.Clock
 	exactAt         time.Time // when the table was last known to be right
+	requiredDigest  string    // of the required fields by which the table is being kept
 
 	sweptAt, savedAt time.Time // when the last routine sweep began, and the checkpoint was last saved
 }
@@ -87,8 +93,10 @@ type sweep struct {
 
 // New returns an engine's index, as of its last checkpoint. It comes before the log is replayed,
 // which must be with Applying, Prefetch and Installing as the engine's hooks.
-func New(eng *engine.Engine, db *kv.DB) *Conflicts {
+func New(eng *engine.Engine, db *kv.DB, declarations *declared.Store) *Conflicts {
 	c := &Conflicts{eng: eng, db: db, task: budget.Task{Budget: eng.Options().Budget, Priority: budget.Scrubbing}}
+	c.declared, c.view = declarations, required.NewView()
+	c.required = c.view.Of(declared.None)
 	c.suspects.init(eng.Options().Memory)
 	c.exactAt = time.Now()
 	c.load()
@@ -129,6 +137,11 @@ func (c *Conflicts) Lag() time.Duration {
 func (c *Conflicts) Installing(b engine.Tables, oldToo bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.oweSweeps(b, oldToo)
+}
+
+// oweSweeps needs mu.
+func (c *Conflicts) oweSweeps(b engine.Tables, oldToo bool) {
 	if _, none := c.suspects.unchecked(0); none && !c.behind() {
 		c.exactAt = time.Now()
 	}
@@ -281,7 +294,7 @@ func (c *Conflicts) checkSuspects(all bool) (h haul) {
 	if err != nil {
 		return h
 	}
-	err = c.check(h.keys)
+	err = errors.Join(c.followSchemas(), c.check(h.keys))
 	_ = c.locked(func(b engine.Tables) {
 		for _, kind := range c.kinds() {
 			kind.owed = kind.owed || err != nil
@@ -298,6 +311,22 @@ func (c *Conflicts) checkSuspects(all bool) (h haul) {
 		}
 	})
 	return h
+}
+
+// followSchemas takes up the required fields that are in force. If those have changed, every record is owed a look.
+// It comes after the suspects are taken, since a schema's edit is one of them.
+func (c *Conflicts) followSchemas() error {
+	now, err := c.declared.Current(c.eng.Context())
+	if err != nil && !errors.Is(err, engine.ErrDamaged) { // a sweep will follow the repair
+		return err
+	}
+	if c.required = c.view.Of(now); c.required.Digest() == c.requiredDigest {
+		return nil
+	}
+	return c.locked(func(b engine.Tables) {
+		c.requiredDigest = c.required.Digest()
+		c.oweSweeps(b, true)
+	})
 }
 
 // check makes the table right for some keys. An edit that changes one meanwhile is noticed on its own account.
@@ -343,7 +372,7 @@ func (c *Conflicts) list(changed map[string]bool) error {
 	})
 }
 
-// conflicted is [kv.Item.Conflicted] for a record. One that no client can read has no conflict.
+// conflicted is [kv.Query.Chooses] for a record and a scan of conflicts. One that no client can read has no conflict.
 func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err error) {
 	versions := record.Cursor()
 	values := len(versions.Header.Sums) // an increment may conflict with a value, or with another inside its field
@@ -352,9 +381,13 @@ func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err e
 			values, copied = values+1, v.CopyOf()
 		}
 	}
-	if err, has = versions.Err(), values > 1 && !roster.Reserved(key); has && document.IsKey(key) {
+	names := c.required.Of(key)
+	err, has = versions.Err(), values > 1 && !roster.Reserved(key)
+	if has && document.IsKey(key) || err == nil && values > 0 && len(names) > 0 {
 		has = false
-		err = c.db.Merge(c.eng.Context(), key, record, func(doc *document.Document) { has = doc.Conflicted() })
+		err = c.db.Merge(c.eng.Context(), key, record, func(doc *document.Document) {
+			has = doc.Conflicted() || len(names) > 0 && len(doc.View().Missing(names)) > 0
+		})
 	}
 	if store.IsHole(err) || errors.Is(err, envelope.ErrUndecodable) || errors.Is(err, engine.ErrDamaged) || errors.Is(err, codec.ErrMalformed) {
 		return false, nil
@@ -439,7 +472,8 @@ func (c *Conflicts) search(from string, wanted func(*causal.Record) bool) (keys 
 		record := records.Peek()
 		var narrow bool
 		whole, narrow = record.Narrow()
-		suspect := !narrow || len(whole.Versions)+len(whole.Sums) > 1 && wanted(&whole)
+		listable := len(whole.Versions)+len(whole.Sums) > 1 || c.required.Digest() != "" && len(c.required.Of(records.Key())) > 0
+		suspect := !narrow || listable && wanted(&whole)
 		if suspect {
 			var has bool
 			if has, err = c.conflicted(records.Key(), record); has {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -38,6 +39,9 @@ type Feed struct {
 	readers *readers
 	repeats *repeats
 	marks   []mark // oldest first; only housekeeping uses them
+	// firstKept is the log's oldest position when housekeeping first looked.
+	firstKept uint64
+	cutShort  atomic.Bool
 }
 
 // New returns a feed that has the log keep edits for some time, within its limit.
@@ -85,6 +89,9 @@ type Page struct {
 	Next   Position
 	More   bool // the log goes on after Next, even if the page is empty
 	Memory int  // about what the edits take
+	// GoneBefore is set on a page from the start, if the replica has had edits that the feed no longer has.
+	// It is the time of the first batch after those, or the present if there is none.
+	GoneBefore time.Time
 }
 
 // Read returns a page of edits, once they are on the disk, or else a Gap.
@@ -104,6 +111,9 @@ func (f *Feed) Read(ctx context.Context, q Query) (page Page, session engine.Ses
 	session, err = f.eng.View(ctx, func() (uint64, error) {
 		p := pager{Query: q, eng: f.eng, db: f.db, repeats: f.repeats, documents: map[string]*document.View{}}
 		err := p.fill(ctx)
+		if p.skipped {
+			p.GoneBefore = time.Now()
+		}
 		if page, gone = p.Page, errors.Is(err, wal.ErrDropped); gone {
 			return 0, nil
 		}
@@ -160,6 +170,7 @@ type pager struct {
 	salvages  salvages
 	gapEnd    uint64 // as checkSalvage last gave it
 	passed    int    // bytes of the log
+	skipped   bool   // edits have been missed, and no batch has come since
 	closed    bool   // the next batch would take it past its limit
 	documents map[string]*document.View
 	shown     uint64 // how far the log must be synced to show the documents
@@ -173,6 +184,7 @@ func (p *pager) fill(ctx context.Context) error {
 		p.Next.Position = end
 	case p.After == Position{}:
 		p.Next.Position = p.eng.Log().Oldest().Position() - 1
+		p.skipped = p.Next.Position > 0 || p.beganWithRecords()
 	}
 	start := p.Next.Position + 1
 	for cursor := p.eng.Log().From(start); cursor.Position() <= min(end, start+feedEntriesMax) && !p.full(); {
@@ -184,13 +196,17 @@ func (p *pager) fill(ctx context.Context) error {
 			switch e := &entries[i]; {
 			case e.Position <= p.Next.Position: // it is in a gap
 			case !e.Hole():
-				p.passed += len(e.Batch)
+				if p.passed += len(e.Batch); p.skipped {
+					b, _ := causal.ParseBatch(e.Batch)
+					p.GoneBefore, p.skipped = time.UnixMilli(b.Time), false
+				}
 				if err := p.add(ctx, e); err != nil && len(p.Edits) > 0 {
 					return nil // and the next call meets it
 				} else if errors.Is(err, errSalvagedTwice) { // it is like a hole
 					if p.Next.Position = p.gapEnd; p.After != (Position{}) {
 						return wal.ErrDropped
 					}
+					p.skipped = true
 				} else if err != nil {
 					return err
 				}
@@ -199,11 +215,23 @@ func (p *pager) fill(ctx context.Context) error {
 			case p.After != Position{}:
 				return wal.ErrDropped
 			default: // this reader has no past to be joined to
-				p.Next.Position = e.Position
+				p.Next.Position, p.skipped = e.Position, true
 			}
 		}
 	}
 	return nil
+}
+
+// beganWithRecords reports whether the store has edits from before the log's first, as a restored or migrated one may.
+func (p *pager) beganWithRecords() bool {
+	clock := p.eng.Clock() // first, so that the log has had all that it covers
+	held := p.eng.Log().Held()
+	for origin := range clock {
+		if runs := held[origin]; len(runs) == 0 || runs[0].After > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *pager) full() bool {

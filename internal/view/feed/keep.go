@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -65,6 +66,7 @@ type mark struct {
 // KeepAfter returns the position after which the log should keep even stable edits.
 // It is called each round. Edits from before this incarnation count as made when it began.
 func (f *Feed) KeepAfter(now time.Time, head uint64) uint64 {
+	defer f.noteDrops(now)
 	keep := f.keep
 	if f.readers.present(now) {
 		keep = max(keep, readerKeep)
@@ -84,3 +86,22 @@ func (f *Feed) KeepAfter(now time.Time, head uint64) uint64 {
 	}
 	return f.marks[0].position
 }
+
+// noteDrops works out whether the log has dropped an entry that is younger than the time for which it was to keep them.
+func (f *Feed) noteDrops(now time.Time) {
+	if f.keep == 0 {
+		return
+	}
+	oldest := f.eng.Log().Oldest().Position()
+	f.firstKept = cmp.Or(f.firstKept, oldest)
+	owed := f.firstKept // the first position that should still be there
+	for _, m := range f.marks {
+		if now.Sub(m.at) >= f.keep {
+			owed = max(owed, m.position+1)
+		}
+	}
+	f.cutShort.Store(oldest > owed)
+}
+
+// CutShort reports whether the log's limit keeps the feed from having edits for as long as it was told to.
+func (f *Feed) CutShort() bool { return f.cutShort.Load() }

@@ -264,7 +264,8 @@ class Client(AccessCalls):
         If there is none, it waits for one for ``wait`` seconds, up to 60. ``include_docs`` sets ``Change.document``.
         """
         data = self._changes(after, prefix, limit, wait, include_docs, loads)
-        return Changes([records.parse_change(change) for change in data["changes"]], data["next"], data["more"])
+        changes = [records.parse_change(change) for change in data["changes"]]
+        return Changes(changes, data["next"], data["more"], records.optional_time(data, "gone_before"))
 
     def changes_json(
         self, after: str = "now", *, prefix: str = "", limit: int = 1000, wait: float = 0, include_docs: bool = False,

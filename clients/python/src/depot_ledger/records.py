@@ -68,6 +68,7 @@ class Document:
     conflicts: list[Conflict]
     etag: str = ""
     partial: bool = False  # concurrent patches have made it too large to read at once, and some of them are left out
+    missing: tuple[str, ...] = ()  # the paths of the fields that its schemas require, and that it lacks
 
 
 @dataclass(frozen=True)
@@ -122,6 +123,8 @@ class Changes:
     changes: list[Change]
     next: str
     more: bool
+    # On a page from the start, if the replica has had edits that its feed no longer has: about when the feed now begins.
+    gone_before: datetime | None = None
 
 
 @dataclass(frozen=True)
@@ -181,7 +184,11 @@ def _accepted(data: Json) -> tuple[str, str, datetime]:
 
 
 def _saved_at(data: Json) -> datetime | None:
-    return datetime.fromisoformat(data["saved_at"].replace("Z", "+00:00")) if "saved_at" in data else None
+    return optional_time(data, "saved_at")
+
+
+def optional_time(data: Json, name: str) -> datetime | None:
+    return datetime.fromisoformat(data[name].replace("Z", "+00:00")) if name in data else None
 
 
 def parse_item(data: Json) -> Item:
@@ -194,8 +201,8 @@ def parse_document(data: Json) -> Document:
         Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v), _saved_at(v)) for v in c["values"]])
         for c in data.get("conflicts") or []
     ]
-    etag, partial = data.get("etag", ""), data.get("partial", False)
-    return Document(data["key"], data.get("context", ""), data.get("doc"), conflicts, etag, partial)
+    etag, partial, missing = data.get("etag", ""), data.get("partial", False), tuple(data.get("missing", ()))
+    return Document(data["key"], data.get("context", ""), data.get("doc"), conflicts, etag, partial, missing)
 
 
 def parse_written(data: Json, copies: int) -> Written:
