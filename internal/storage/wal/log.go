@@ -269,6 +269,9 @@ func (l *Log) Close() error {
 	l.witness.close()
 	l.writing.Lock() // a Roll may be under way
 	defer l.writing.Unlock()
+	l.reshaping.Lock() // and so may a Relieve
+	defer l.reshaping.Unlock()
+	_, _ = l.window.removal.Wait(), l.own.removal.Wait() // a segment that comes back is dropped again
 	return l.closeFiles()
 }
 

@@ -254,6 +254,9 @@ func (s *stream) resume(end streamEnd) error {
 	if err := disk.MakeDir(s.files, s.dir); err != nil {
 		return err
 	}
+	if err := disk.SyncDir(s.files, s.dir); err != nil { // a killed process may not have synced its last file's name
+		return err
+	}
 	names, _ := s.files.List(s.dir) // what a crash has left of a new file only takes room
 	for _, name := range names {
 		if strings.HasSuffix(name, disk.TempSuffix) {

@@ -110,7 +110,9 @@ func TestATornTailIsDroppedAndTheLogGoesOn(t *testing.T) {
 func TestAnIndexThatOutlivesTheBlocksBeforeItDoesNotMakeThemDamage(t *testing.T) {
 	files := written(t, other, LimitMin, 2) // which fill the first segment
 	paths := segmentPaths(t, files)
-	must(t, files.Remove(paths[1]))
+	if len(paths) != 1 {
+		t.Fatalf("the power cut has kept the next file's name: %v", paths)
+	}
 	disktest.Rewrite(t, files, paths[0], func(b []byte) []byte {
 		index := bytes.LastIndex(b, []byte(magic))
 		clear(b[bytes.LastIndex(b[:index], []byte(magic)):index])

@@ -7,12 +7,19 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
 )
+
+// overrunBytes is how far a segment may grow past its size, rather than roll in the midst of one write. A roll at the
+// end of a write shares that write's sync, and any other costs a sync of its own. The smallest log's segments hold
+// only a few edits each. See journal/a-small-log-on-a-slow-disk.md.
+const overrunBytes = LimitMin * 3 / 16
 
 // A stream is a folder of segments with consecutive positions. One goroutine
 // at a time writes to it, and any number read.
@@ -30,14 +37,18 @@ type stream struct {
 	growing  signal.Mutex  // held to make, replace or allocate the last segment's file
 	file     vfs.File      // the last segment
 	synced   int64         // of file
+	full     bool          // the next sync is also to roll the stream
 	blocks   []byte        // reused between appends
 	empties  []*segment    // that were found at the start, and go once the last is made
 	rewrites atomic.Uint64 // rises before a rewritten segment's old file goes
+
+	removal errgroup.Group // the sync of the last drop
 
 	mu        sync.Mutex
 	segments  []*segment // never empty; all but the last are sealed
 	bytes     int64
 	unmade    bool  // the last segment has no file yet
+	unnamed   bool  // a crash may yet lose that file's name, which its first sync makes durable
 	allocated int64 // the offset up to which the file system has set blocks aside for that file
 	extra     int64 // what it has set aside beyond that, for codebooks
 	reserved  int64 // how much of that is promised to entries that are yet to be written
@@ -71,7 +82,10 @@ func (s *stream) make() error {
 		return err
 	}
 	// Until now an empty segment may have been all that said where the log goes on.
-	if err := s.remove(s.empties); err != nil {
+	if err = s.syncWithName(file); err == nil {
+		err = s.remove(s.empties)
+	}
+	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.mu.Lock()
@@ -89,17 +103,24 @@ func (s *stream) isUnmade() bool {
 // remove syncs each removal, so that no crash leaves a gap between segments.
 func (s *stream) remove(segments []*segment) error {
 	for _, seg := range segments {
-		err := disk.RemoveAll(s.files, s.path(seg))
-		if disk.Unreadable(err) {
-			if _, inode := s.files.Stat(s.path(seg)); disk.Unreadable(inode) {
-				err = disk.WriteFile(s.files, s.path(seg)+removedSuffix, nil)
-			}
-		}
-		if err != nil {
+		if err := s.unlink(seg); err != nil {
+			return err
+		} else if err := disk.SyncDir(s.files, s.dir); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// unlink removes a segment's file, or marks it as removed if its inode is damaged. It does not sync the folder.
+func (s *stream) unlink(seg *segment) error {
+	err := s.files.RemoveAll(s.path(seg))
+	if disk.Unreadable(err) {
+		if _, inode := s.files.Stat(s.path(seg)); disk.Unreadable(inode) {
+			return disk.WriteFile(s.files, s.path(seg)+removedSuffix, nil)
+		}
+	}
+	return err
 }
 
 // prepare makes a segment's empty file under a temporary name, with blocks for some bytes at least. It waits for nothing.
@@ -112,22 +133,21 @@ func (s *stream) prepare(seg *segment, need int64) (allocated int64, err error) 
 	return allocated, errors.Join(err, empty.Close())
 }
 
-// install durably gives a prepared file its name, which vouches that the segments before it are synced and whole.
+// install gives a prepared file its name, which vouches that the segments before it are synced and whole.
+// The name is not durable until syncWithName.
 func (s *stream) install(files vfs.FS, seg *segment) (vfs.File, error) {
 	path := s.path(seg)
 	if err := disk.Patiently(files, func() error { return files.Rename(path+disk.TempSuffix, path) }); err != nil {
 		return nil, err
 	}
-	file, err := s.files.OpenReadWrite(path)
-	if err != nil {
-		return nil, err
-	}
+	return s.files.OpenReadWrite(path)
+}
+
+// syncWithName syncs a new file and the folder at once, so that the file system can commit both together.
+func (s *stream) syncWithName(file vfs.File) error {
 	named := make(chan error, 1)
-	go func() { named <- disk.SyncDir(s.files, s.dir) }() // at once, so that the file system can commit both together
-	if err := errors.Join(file.Sync(), <-named); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	go func() { named <- disk.SyncDir(s.files, s.dir) }()
+	return errors.Join(file.Sync(), <-named)
 }
 
 // last returns the segment being written. Only the writer may look inside it
@@ -138,13 +158,13 @@ func (s *stream) last() *segment {
 	return s.segments[len(s.segments)-1]
 }
 
-// append writes entries at the stream's next positions.
+// append writes entries at the stream's next positions. It may leave the last segment full.
 func (s *stream) append(entries []Entry) error {
 	padding := paddingPerEntry * len(entries)
 	for mayRoll := true; len(entries) > 0; {
 		last, n := s.last(), 0
 		full := max(s.segmentBytes, min(s.size()/16, segmentBytesMax)) - s.shortBy // so that one which is spared has few files
-		room := min(chunkBytes, full-last.bytes)
+		room := min(chunkBytes, full+overrunBytes-last.bytes)
 		for s.blocks = s.blocks[:0]; n == 0 || n < len(entries) && int64(len(s.blocks)) < room; {
 			at, h := place{last.salt, last.bytes + int64(len(s.blocks))}, header{first: last.next + uint64(n), synced: s.synced}
 			blocks, taken := s.writer.appendEntries(s.blocks, at, h, entries[n:], padding)
@@ -153,7 +173,8 @@ func (s *stream) append(entries []Entry) error {
 		if err := s.write(s.blocks, entries[:n]); err != nil {
 			return err
 		}
-		if entries = entries[n:]; last.bytes < full || !mayRoll {
+		entries, s.full = entries[n:], last.bytes >= full
+		if len(entries) == 0 || last.bytes < full+overrunBytes || !mayRoll {
 			continue
 		}
 		if err := s.roll(); errors.Is(err, errRollPutOff) { // the rest was promised room in this file
@@ -191,15 +212,32 @@ func (s *stream) write(blocks []byte, entries []Entry) error {
 // dirty reports whether something has been written and not synced.
 func (s *stream) dirty() bool { return s.last().bytes != s.synced }
 
+// sync makes all that has been written durable. A full segment is sealed by the same sync.
 func (s *stream) sync() error {
 	if !s.dirty() {
 		return nil
+	} else if s.full {
+		if err := s.roll(); !errors.Is(err, errRollPutOff) {
+			return err
+		}
 	}
+	return s.syncFile()
+}
+
+// syncFile syncs the last segment's file, and its name if that is new.
+func (s *stream) syncFile() (err error) {
 	written := s.last().bytes
-	if err := s.file.SyncData(); err != nil {
+	if s.unnamed {
+		err = s.syncWithName(s.file)
+	} else {
+		err = s.file.SyncData()
+	}
+	if err != nil {
 		return err
 	}
-	s.synced = written
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.synced, s.unnamed = written, false
 	return nil
 }
 
@@ -242,7 +280,7 @@ func (s *stream) roll() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.segments, s.file, s.allocated, s.extra = append(s.segments, next), file, allocated, 0
-	s.synced, s.shortBy = 0, 0
+	s.synced, s.shortBy, s.full, s.unnamed = 0, 0, false, true
 	return nil
 }
 
@@ -256,7 +294,7 @@ func (s *stream) seal(seg *segment) error {
 	seg.bytes, s.bytes = seg.bytes+int64(n), s.bytes+int64(n)
 	s.mu.Unlock()
 	_ = s.file.ReleaseUnused() // a failure only wastes room until the segment is dropped
-	return s.file.SyncData()
+	return s.syncFile()
 }
 
 func (s *stream) close() error {
@@ -284,15 +322,25 @@ func (s *stream) hasOneFile() bool {
 	return len(s.segments) == 1 || len(s.segments) == 2 && s.unmade
 }
 
-// dropOldest removes the first segment, which must be sealed.
+// dropOldest removes the first segment, which must be sealed. Only the next drop waits for the removal to be synced,
+// so that no crash leaves a gap between segments. It needs Log.reshaping.
 func (s *stream) dropOldest() error {
-	s.mu.Lock()
-	dropped := s.segments[0]
-	s.segments = s.segments[1:]
-	s.mu.Unlock()
-	if err := s.remove([]*segment{dropped}); err != nil {
+	if err := s.removal.Wait(); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	dropped, leavesNoName := s.segments[0], len(s.segments) == 2 && s.unnamed
+	s.segments = s.segments[1:]
+	s.mu.Unlock()
+	if leavesNoName { // or a crash could leave no file to say where the stream goes on
+		if err := disk.SyncDir(s.files, s.dir); err != nil {
+			return err
+		}
+	}
+	if err := s.unlink(dropped); err != nil {
+		return err
+	}
+	s.removal.Go(func() error { return disk.SyncDir(s.files, s.dir) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.bytes -= dropped.bytes

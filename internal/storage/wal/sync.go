@@ -223,7 +223,7 @@ func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
 	}
 	if err != nil {
 		return fmt.Errorf("write the log: %w", err)
-	} else if !sync {
+	} else if !sync && !l.window.full && !l.own.full {
 		return nil
 	}
 	if err := l.syncStreams(); err != nil {

@@ -148,3 +148,44 @@ func TestAWitnessThatLacksRoomDoesNotStopTheLog(t *testing.T) {
 		t.Error("no note has failed")
 	}
 }
+
+// slowLog returns the smallest log, on a disk where time passes only in syncs.
+func slowLog(t *testing.T, syncTime time.Duration) *Log {
+	files := disktest.New()
+	l := open(t, options(files, LimitMin))
+	files.Before(func(op errorfs.Op) error {
+		if disktest.IsSync(op) {
+			time.Sleep(syncTime)
+		}
+		return nil
+	})
+	return l
+}
+
+func TestASaveThatFillsASegmentWaitsForOneSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncTime, saves = 10 * time.Millisecond, 20
+		l, began := slowLog(t, syncTime), time.Now()
+		add(t, l, own, 1, saves)
+		if syncs := time.Since(began) / syncTime; syncs != saves || len(l.own.segments) < 4 {
+			t.Errorf("%d saves filled %d segments, and waited for %d syncs", saves, len(l.own.segments), syncs)
+		}
+	})
+}
+
+// An edge's push makes its writes one after another, and waits only for the last.
+func TestABurstOfOwnEditsSharesItsSyncsInTheSmallestLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const syncTime, edits = 10 * time.Millisecond, 600
+		l, began := slowLog(t, syncTime), time.Now()
+		for counter := range uint64(edits) {
+			e := entry(own, counter+1)
+			must(t, l.Reserve(t.Context(), len(e.Batch)))
+			l.Append(e)
+		}
+		must(t, l.Sync(t.Context(), l.Head()))
+		if syncs := time.Since(began) / syncTime; syncs > edits/3 {
+			t.Errorf("%d edits waited for %d syncs", edits, syncs)
+		}
+	})
+}
