@@ -211,7 +211,7 @@ func (t *Tracker) Hear(r Report, heard *Series, now time.Time) bool {
 		m.behind = t.totals[0] - min(t.totals[0], m.claims.delivered)
 	}
 	if t.hearResynced(m, m.claims.resynced, now); t.keepsUp(m, before, now) {
-		m.Held, m.Sighted, m.clearedAt = 0, 0, now
+		m.Held, m.Sighted, m.clearedAt = 0, min(m.Sighted, m.stamp.Beat), now
 	}
 	t.hearVerdicts(m.claims.verdicts)
 	return true

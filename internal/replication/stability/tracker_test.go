@@ -379,3 +379,15 @@ func TestAReportThatWaitsForLostEditsIsNamedAndThenGivenUp(t *testing.T) {
 		t.Errorf("the watermark is %v, and the view %+v", here.watermark, here.View(author.self))
 	}
 }
+
+// Each change of the Memory is a write of the node state, which takes two syncs.
+func TestTheMemoryOfAnIdleClusterStandsStill(t *testing.T) {
+	c := newCluster(3)
+	c.run(20*time.Second, c.depots)
+	before := c.depots[0].Memory()
+	for range 4 * rememberRounds {
+		if c.run(time.Second, c.depots); !c.depots[0].Memory().Equal(before) {
+			t.Fatalf("%+v has become %+v", before, c.depots[0].Memory())
+		}
+	}
+}
