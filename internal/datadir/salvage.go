@@ -121,7 +121,8 @@ func (f *Folder) setAsideParts(in salvage.Source) (sources []salvage.Source) {
 	for _, e := range escrows {
 		sources = append(sources, salvage.Source{
 			Name: filepath.Join(in.Name, e.Name), Member: in.Member, Forked: in.Forked, Suspect: e.ToSalvage(),
-			Store: f.path(e.Name), Dictionaries: f.path(replica.DictionariesDir),
+			Crossed: e.Crossed,
+			Store:   f.path(e.Name), Dictionaries: f.path(replica.DictionariesDir),
 		})
 	}
 	return sources

@@ -82,6 +82,11 @@ func (eng *Engine) escrowDoubted(ctx context.Context, key string, refuted causal
 	if len(terms.Doubts) == 0 {
 		return nil
 	}
+	return eng.escrowUnlessDamaged(ctx, terms)
+}
+
+// escrowUnlessDamaged is KeepInEscrow for a delivery, which must go on if the store is too damaged to checkpoint.
+func (eng *Engine) escrowUnlessDamaged(ctx context.Context, terms Escrow) error {
 	if err := eng.KeepInEscrow(ctx, terms); disk.NoSpace(err) {
 		return ErrDiskFull
 	} else if !errors.Is(err, disk.ErrDamaged) {

@@ -237,6 +237,7 @@ func (d *delivery) deliver(a *arrival) bool {
 		return true
 	}
 	d.heedCitations(&a.Batch)
+	d.heedCrossings(&a.Batch)
 	if d.group != nil && d.group.bytes+len(a.form.Plain) > d.room {
 		d.commit()
 	}

@@ -22,7 +22,7 @@ const (
 
 // An Escrow is a checkpoint of the store, taken before removals whose dots may stand for other edits here than they
 // did at the remover (R32). The removals go ahead, and a salvage can list what they should not have taken.
-// It lasts while it has a gap, a doubt or a suspect.
+// It lasts while it has a gap, a doubt, a suspect or a crossed write.
 type Escrow struct {
 	Name string `json:"-"` // of its folder
 	// Clock is covered by the checkpoint.
@@ -31,8 +31,11 @@ type Escrow struct {
 	Gaps []HeadGap `json:"gaps,omitempty"`
 	// Doubts wait for a salvage, unless their heads turn up here.
 	Doubts []Doubt `json:"doubts,omitempty"`
-	// Suspect are the dots of the gaps that have proved to be forks. They wait for a salvage.
+	// Suspect are the dots of the gaps that have proved to be forks, and of the writes that an edit was about to drop
+	// in place of others. They wait for a salvage.
 	Suspect causal.DotSet `json:"suspect,omitempty"`
+	// Crossed were dropped in place of others before the checkpoint was taken. They wait for a salvage.
+	Crossed []CrossedWrite `json:"crossed,omitempty"`
 }
 
 // A Doubt is some writes, and a head of their origin that the replica does not have, which a remover has cited.
@@ -46,6 +49,9 @@ func (e Escrow) ToSalvage() causal.DotSet {
 	dots := slices.Clone(e.Suspect)
 	for _, d := range e.Doubts {
 		dots = append(dots, d.Dots...)
+	}
+	for _, w := range e.Crossed {
+		dots = append(dots, causal.Only(w.Dot))
 	}
 	return causal.NewDotSet(dots...)
 }
@@ -82,7 +88,11 @@ func (e Escrow) hasDoubt(d Doubt) bool {
 	return slices.ContainsFunc(e.Doubts, func(held Doubt) bool { return held.Cited == d.Cited && slices.Equal(held.Dots, d.Dots) })
 }
 
-// KeepInEscrow durably adds some gaps and doubts to an escrow that covers them, which it takes if there is none.
+func (e Escrow) hasCrossed(w CrossedWrite) bool {
+	return slices.ContainsFunc(e.Crossed, func(held CrossedWrite) bool { return held.Dropped == w.Dropped })
+}
+
+// KeepInEscrow durably adds some terms to an escrow that covers them, which it takes if there is none.
 // It does not wait for room on the disk.
 func (eng *Engine) KeepInEscrow(ctx context.Context, terms Escrow) error {
 	return eng.withEscrows(ctx, func(escrows []Escrow) error {
@@ -90,10 +100,12 @@ func (eng *Engine) KeepInEscrow(ctx context.Context, terms Escrow) error {
 		if i := slices.IndexFunc(escrows, func(e Escrow) bool { return e.Clock.CoversAll(needs) }); i >= 0 {
 			e := escrows[i]
 			gaps, doubts := slices.DeleteFunc(terms.Gaps, e.hasGap), slices.DeleteFunc(terms.Doubts, e.hasDoubt)
-			if len(gaps)+len(doubts) == 0 {
+			crossed := slices.DeleteFunc(terms.Crossed, e.hasCrossed)
+			if len(gaps)+len(doubts)+len(crossed)+len(terms.Suspect.Without(e.Suspect)) == 0 {
 				return nil
 			}
 			e.Gaps, e.Doubts = slices.Concat(e.Gaps, gaps), slices.Concat(e.Doubts, doubts)
+			e.Suspect, e.Crossed = e.Suspect.Union(terms.Suspect), slices.Concat(e.Crossed, crossed)
 			return eng.saveEscrow(e)
 		}
 		terms.Name, terms.Clock = escrowPrefix+DrawOrigin(0).String(), needs // some of whose origins may have been retired
@@ -121,7 +133,7 @@ func (eng *Engine) SettleEscrow(ctx context.Context, name string, closed Escrow)
 		e := escrows[i]
 		e.Gaps = slices.DeleteFunc(slices.Clone(e.Gaps), closed.hasGap)
 		e.Doubts = slices.DeleteFunc(slices.Clone(e.Doubts), closed.hasDoubt)
-		if e.Suspect = e.Suspect.Union(closed.Suspect); len(e.Gaps)+len(e.Doubts)+len(e.Suspect) > 0 {
+		if e.Suspect = e.Suspect.Union(closed.Suspect); len(e.Gaps)+len(e.ToSalvage()) > 0 {
 			return eng.saveEscrow(e)
 		}
 		eng.escrows.Store(nil)

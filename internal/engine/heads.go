@@ -43,8 +43,9 @@ const (
 type Heads struct {
 	eng       *Engine
 	unchecked atomic.Pointer[causal.Clock]
-	forks     sync.Map  // when each origin's last showed
-	prunedAt  time.Time // housekeeping's
+	forks     sync.Map    // when each origin's last showed
+	anyFork   atomic.Bool // forks is not empty
+	prunedAt  time.Time   // housekeeping's
 }
 
 // Heads returns what the replica knows of which edits its dots stand for.
@@ -72,9 +73,19 @@ func (h *Heads) SetUnchecked(heads []causal.Head) {
 }
 
 // NoteFork is told of an origin in which a fork has been found. For forkHold from then:
-//   - a context's head of that origin counts as another branch's, unless the replica confirms it; and
-//   - the log keeps stable edits too, as far as it has room, since only it may have a write that the other branch has removed.
-func (h *Heads) NoteFork(origin causal.Origin) { h.forks.Store(origin, time.Now()) }
+//   - a context's head of that origin counts as another branch's, unless the replica confirms it;
+//   - a write that an edit of the other branch drops, or has dropped, goes into an escrow (crossings.go); and
+//   - the log keeps stable edits too, as far as it has room, since only it may have a write that the other branch has cut.
+func (h *Heads) NoteFork(origin causal.Origin) {
+	last, known := h.forks.Swap(origin, time.Now())
+	h.anyFork.Store(true)
+	if eng := h.eng; (!known || time.Since(last.(time.Time)) >= forkHold) && eng.Enter() == nil {
+		go func() {
+			defer eng.Leave()
+			_ = eng.escrowLoggedCrossings(origin) // a disk that is full or damaged keeps no escrow (W9)
+		}()
+	}
+}
 
 // forked returns the origins in which a fork has been found within forkHold.
 func (h *Heads) forked() (origins []causal.Origin) {

@@ -14,7 +14,9 @@ import (
 // An edit names what it removes by dot, and its hash vouches only for its own origin. So in the moments before a fork
 // is found, another origin's edit can cross from one branch to the other. If both lives gave that dot to its key, it then
 // removes a write that its author never saw, and no store has that write. The log of the member that let it cross has
-// both, and a member that finds a fork keeps its log. A context that is carried across does the same, and its write cites a suspect head.
+// both, and a member that finds a fork keeps its log. It also copies to an escrow the writes that their stamps prove to
+// have been dropped in that way, since another member may run the salvage.
+// A context that is carried across does the same, and its write cites a suspect head.
 
 const whyCrossed = "an edit that may have meant the other life's write under the same dot has removed it, or some of its fields"
 
@@ -26,10 +28,20 @@ type crossing struct {
 	proved bool
 }
 
-// listCrossed lists the writes that the folders' logs, and the replica's, show to have been removed in that way.
+// listCrossed lists the writes that the escrows, the folders' logs and the replica's show to have been removed in that way.
 func (r *run) listCrossed() error {
 	if len(r.suspects) == 0 {
 		return nil
+	}
+	for _, f := range r.folders {
+		for _, w := range f.Crossed {
+			if r.escrowed[w.Dropped] {
+				continue
+			} else if err := r.listCrossedWrite(f.Name, string(w.Key), w.Value, false); err != nil {
+				return err
+			}
+			r.escrowed[w.Dropped] = true
+		}
 	}
 	listed, had := map[causal.Head]bool{}, r.Replica.Cover()
 	for _, f := range r.folders {
@@ -79,19 +91,23 @@ func (r *run) listCrossedIn(name string, log iter.Seq2[*causal.Batch, error], li
 			return nil
 		}
 		listed[write] = true
-		line := (&record{key: e.Key}).line(name + ": " + whyCrossed)
-		line.MayBeDeleted = banned || slices.ContainsFunc(met, func(c crossing) bool { return !unseen(c) })
-		value, err := r.codec.Decode(e.Value)
-		if err == nil && line.Document {
-			value, _, err = document.Remainder(causal.Version{Value: value}, nil)
-		}
-		if err != nil && !undecodable(err) {
-			return err
-		}
-		r.report.Listed++
-		line.Value = slices.Clone(value)
-		return r.Observer.List(line)
+		mayBeDeleted := banned || slices.ContainsFunc(met, func(c crossing) bool { return !unseen(c) })
+		return r.listCrossedWrite(name, e.Key, e.Value, mayBeDeleted)
 	})
+}
+
+func (r *run) listCrossedWrite(source, key string, enveloped []byte, mayBeDeleted bool) error {
+	line := (&record{key: key}).line(source + ": " + whyCrossed)
+	value, err := r.codec.Decode(enveloped)
+	if err == nil && line.Document {
+		value, _, err = document.Remainder(causal.Version{Value: value}, nil)
+	}
+	if err != nil && !undecodable(err) {
+		return err
+	}
+	r.report.Listed++
+	line.Value, line.MayBeDeleted = slices.Clone(value), mayBeDeleted
+	return r.Observer.List(line)
 }
 
 // eachEdit visits those of clients' keys in a log.

@@ -9,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -27,6 +28,8 @@ type Source struct {
 	Forked []causal.Origin
 	// Suspect are dots that may have stood for other edits at whoever removed their versions. Only an escrow has any.
 	Suspect causal.DotSet
+	// Crossed are the writes among those that an escrow keeps beside its store.
+	Crossed []engine.CrossedWrite
 	// Unsure are keys that may only be listed, since the store was converted from release 1.x and may be wrong about them.
 	Unsure []store.Range
 	// Beyond are edits that such a store has, and that its clock does not cover.

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // Both lives give one dot to one key. The removal is handed to late as a link would push it, ahead of the version that it waits for.
@@ -52,6 +54,52 @@ func TestAnEditThatReplacedAWriteOfOneLifeLeavesTheOthersWrite(t *testing.T) {
 					got = c.Salvage(left, a, right, late)
 				}
 				check(c, slices.Contains(got.Values("axle"), want), "the second life's write is not among %q", got.Values("axle"))
+			})
+		})
+	}
+}
+
+// The member at which the edit crosses finds the fork either before or after that. Its log then turns over.
+func TestAWriteThatACrossingEditDropsOutlastsTheLog(t *testing.T) {
+	t.Parallel()
+	for _, foundFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("the fork is found first: ", foundFirst), func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 3, LogLimit: wal.LimitMin}, func(c *sim.Cluster) {
+				a, left, right := c.Members[0], c.Members[1], c.Members[2]
+				var forked causal.Dot
+				twoHalvesOf(c, [2][]*sim.Member{{left}, {right}}, func(i int) {
+					a.Put("axle", []string{"first", "second"}[i], causal.Context{})
+					forked = a.Get("axle").Siblings[0].Dot
+					c.Rounds(1) // so that the two lives' stamps differ
+				})
+				log := left.Node().Replica().Log()
+				cursor := log.From(log.Head() + 1)
+				left.Put("axle", "over the first", left.Get("axle").Context)
+				entries, err := cursor.Next()
+				c.Must(err)
+				cross := func() {
+					_, err = right.Node().Replica().Deliver(c.T.Context(), [][]byte{entries[0].Batch})
+					c.Must(err)
+				}
+				if !foundFirst {
+					cross()
+				}
+				c.Net.Mend(left, right)
+				c.Rounds(sim.ConvergeRounds)
+				for i := range 400 {
+					right.Put(key(i), fmt.Sprint("pad ", i), causal.Context{})
+				}
+				check(c, !right.Node().Replica().Log().Holds(forked), "the log has not turned over")
+				if foundFirst {
+					cross()
+				}
+				c.Rounds(sim.ConvergeRounds)
+				right.Want("axle", "over the first")
+				got, err := right.TrySalvage(node.SalvageRequest{DryRun: true}, nil)
+				c.Must(err)
+				listed := got.Values("axle")
+				check(c, slices.Equal(listed, []string{"second"}), "the salvage lists %q", listed)
 			})
 		})
 	}
