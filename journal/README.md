@@ -111,6 +111,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [A sender serves one full resync at a time](one-resync-per-sender.md) | 2027-01-04 | In force |
 | [Let a new member prove that it has never answered](first-start.md) | 2027-01-08 | In force |
 | [Keep large gaps out of a small log, and stay with a starved sender](twenty-rounds.md) | 2027-01-08 | In force |
+| [Let a roll share its write's sync](a-small-log-on-a-slow-disk.md) | 2027-01-10 | In force |
 | [Run a state delta's syncs at once, and call again every two rounds](syncs-at-once.md) | 2027-01-09 | In force |
 | [Find what slowed the returns of sixty real members](why-returns-are-slow.md) | 2027-01-08 | In force |
 | [Leave a hung or slow sender of a state delta](leave-slow-senders.md) | 2027-01-05 | In force |

@@ -95,8 +95,18 @@ An edit of a third origin can cross from one branch to the other, and remove the
 
 The first version kept the log only while the fork showed. The refill of one side ends the fork before the salvage begins, and the other side's log was trimmed in between. It is now kept for a day.
 
-**A loss that is not explained.** `TestStateDeltasThatOnceHidAFork/74` loses a write in about 3 plays of 100 on a busy machine. By its trace, a third member's edit replaces the first life's write, crosses, and removes the second life's under the same dot. No escrow is reported, so only a log can list it.
-That seed's logs hold 16 KiB, and the salvage comes 35 s later, so the likeliest cause is that they had passed their limit (W9). That has not been shown. If it is so, the cure is to move the crossed writes from the log to an escrow as soon as the fork is found.
+**The log was not enough.** `TestStateDeltasThatOnceHidAFork/74` lost a write in 11 plays of 100 on a busy machine. A third member's edit replaced the first life's write, crossed, and dropped the second life's under the same dot. That seed's logs hold 16 KiB, and the salvage came 35 s later. Nor need the salvage run at a member whose log ever had the two.
+
+An edit that drops a version names its stamp, so the member where the two meet can tell by itself. That is the read which was too dear above, but it is needed only in an origin that is known to have forked.
+
+| the edit crosses | the member |
+| --- | --- |
+| before the fork is found | searches its log as it finds the fork, and copies the write into an escrow |
+| afterwards | reads the record first, and keeps an escrow if the stamps differ |
+
+It then says `writes_in_escrow`. None of 125 plays lost the write after that, and `TestAWriteThatACrossingEditDropsOutlastsTheLog` has both cases.
+
+A patch that takes only some fields names no stamp, and two lives can share a millisecond. Those crossings are still found only in a log that the salvage reads. To keep every write that the other side has patched would raise an alarm for all the patches from before the fork.
 
 ## What it costs
 

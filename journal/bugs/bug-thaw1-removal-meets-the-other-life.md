@@ -19,6 +19,6 @@ An exact cure needs a hash beside each dot that an edit names, which is a new fo
 **Fix, 2027-01-10.** An edit can cross in two ways, and [each now leaves the write where a salvage finds it](../escrow.md#edits-that-cross). Over a link with a gap, both ends keep an escrow first. In the moments before a fork is found, the log has both the write and its remover, and is kept.
 The second candidate above failed because it listed every suspect write in a log. This lists only one whose remover both sides hold, or cites a suspect head, and says `may_be_deleted` unless the stamps prove it unseen.
 
-**What stays.** A log that passes its limit before the salvage may have dropped the write (W9).
+**What stays.** A write that is dropped whole goes into an escrow as the fork is found. One that a patch has only cut is still in a log alone, which may pass its limit before the salvage (W9).
 
 **Tests.** `TestAnEditThatReplacedAWriteOfOneLifeLeavesTheOthersWrite`, for values and patches and with either side kept, and `TestABacklogThatCrossesAnUnjudgedLinkLosesNoWriteOfTheOtherLife`. The schedules no longer excuse this.
