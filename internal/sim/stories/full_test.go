@@ -19,7 +19,7 @@ func TestAFullDiskStrandsNoOwnEditThatHasLeftTheLog(t *testing.T) {
 				c.Partition(a)
 				fill(a, 0, 1000)
 				c.Rounds(2)
-				a.Disk.SetCapacity(a.Disk.Used())
+				a.Disk.SetCapacity(1) // or the room of the edits that have left could end the fullness
 				if c.Rounds(2); restart {
 					a.PowerCutKeeping(100)
 					a.Start()
