@@ -82,6 +82,14 @@ func (a *arena) prefetch(p place, bytes int) {
 	prefetch.All(b[:min(len(b), bytes)])
 }
 
+// prefetchRoom does the same for the bytes that will be reserved next.
+func (a *arena) prefetchRoom(bytes int) {
+	if len(a.chunks) > 0 {
+		room := a.chunks[len(a.chunks)-1][a.used:]
+		prefetch.All(room[:min(len(room), bytes)])
+	}
+}
+
 // below counts the keys of a sorted run that are below key.
 func (a *arena) below(sortedRun []place, key []byte) int {
 	compare := func(id place, key []byte) int { return bytes.Compare(a.key(id), key) }

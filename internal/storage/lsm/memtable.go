@@ -100,6 +100,7 @@ func (m *memtable) addAll(entries []sstable.Entry) {
 			hashes[i] = m.hash(some[i].Key)
 			prefetch.Of(&m.slots[m.home(hashes[i])])
 		}
+		m.arena.prefetchRoom(len(some) * usualRecordBytes)
 		for i := range some {
 			m.add(&some[i], hashes[i])
 		}

@@ -23,7 +23,7 @@ func (s *Store) Frontier() *causal.Frontier {
 
 // frontier needs the store's mu.
 func (s *Store) frontier() *causal.Frontier {
-	s.heads.drainClock()
+	s.heads.drain()
 	p := Progress{Clock: s.progress.Clock.Clone(), Watermark: s.Watermark(), Lives: maps.Clone(s.progress.Lives)}
 	return p.frontier(s.Retirements())
 }
@@ -32,7 +32,7 @@ func (s *Store) frontier() *causal.Frontier {
 func (s *Store) BorrowFrontier() *causal.Frontier {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heads.drainClock()
+	s.heads.drain()
 	return s.progress.frontier(s.Retirements())
 }
 

@@ -29,11 +29,10 @@ func ReadHashes(r *codec.Reader, of causal.Clock) Hashes {
 func (s *Store) Heads(of causal.Clock) []causal.Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heads.drain()
 	heads := make([]causal.Head, 0, len(of))
 	for o := range of {
-		if n := s.progress.Clock[o]; n > 0 {
-			heads = append(heads, causal.Head{Dot: causal.Dot{Origin: o, Counter: n}, Digest: s.progress.Hashes[o]})
+		if n, hash := s.heads.head(o); n > 0 {
+			heads = append(heads, causal.Head{Dot: causal.Dot{Origin: o, Counter: n}, Digest: hash})
 		}
 	}
 	return heads

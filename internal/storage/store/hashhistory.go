@@ -76,7 +76,6 @@ func parseHashRun(key, value []byte) (run hashRun, saved time.Time) {
 func (t *HashHistory) Keep(members []causal.MemberID) {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
-	t.s.heads.drain()
 	t.members = members
 }
 
@@ -85,7 +84,7 @@ func (t *HashHistory) keeps(o causal.Origin) bool {
 }
 
 // add takes in a batch that has been committed. It needs the store's mu.
-func (t *HashHistory) add(b batchEnd) {
+func (t *HashHistory) add(b *batchEnd) {
 	if !t.keeps(b.Origin) {
 		return
 	}
@@ -140,8 +139,7 @@ func (t *HashHistory) saveAll() {
 // that is not in the clock, unless the table knows better: the caller must look among the retired ones.
 func (t *HashHistory) Judge(h causal.Head) causal.Finding {
 	t.s.mu.Lock()
-	t.s.heads.drain()
-	last, hash := t.s.progress.Clock[h.Origin], t.s.progress.Hashes[h.Origin]
+	last, hash := t.s.heads.head(h.Origin)
 	t.s.mu.Unlock()
 	switch {
 	case last == h.Counter:
@@ -170,14 +168,13 @@ func (t *HashHistory) Short(d causal.Dot) causal.Hash {
 func (t *HashHistory) HeadFrom(d causal.Dot) causal.Head {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
-	t.s.heads.drain()
 	for run, end := t.cached[pageStart(d)], d; run.has(end); end.Counter++ {
 		if slot := run.slot(end); slot != 0 {
 			return causal.Head{Dot: end, Digest: causal.Hash(slot)}
 		}
 	}
-	if last := t.s.progress.Clock[d.Origin]; last >= d.Counter {
-		return causal.Head{Dot: causal.Dot{Origin: d.Origin, Counter: last}, Digest: t.s.progress.Hashes[d.Origin]}
+	if last, hash := t.s.heads.head(d.Origin); last >= d.Counter {
+		return causal.Head{Dot: causal.Dot{Origin: d.Origin, Counter: last}, Digest: hash}
 	}
 	return causal.Head{}
 }
@@ -199,7 +196,6 @@ func (t *HashHistory) After(d causal.Dot) (slots []uint32) {
 
 func (t *HashHistory) slot(d causal.Dot) (_ uint32, kept bool) {
 	t.s.mu.Lock()
-	t.s.heads.drain()
 	if run := t.cached[pageStart(d)]; run.has(d) {
 		defer t.s.mu.Unlock()
 		return run.slot(d), true

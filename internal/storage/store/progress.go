@@ -64,41 +64,53 @@ func progressOf(metadata []byte) Progress {
 	return p
 }
 
-// A headQueue holds the ends of the batches that have been committed, and that the clock, its hashes and its lives
-// have yet to take in. Those are seldom read, and a frame's few edits would find them all gone from the processor's cache.
+// A headQueue holds each origin's latest head, until the clock, its hashes and its lives take that in. Those are maps,
+// and are seldom read, so a frame's few edits would find them all gone from the processor's cache.
 // It needs the store's mu.
 type headQueue struct {
 	s       *Store
-	waiting []batchEnd
-	clocked int // how many of those the clock and the lives have taken in
+	latest  causal.Table[waitingHead]
+	origins []causal.Origin // that have one waiting
 }
 
-// headsMax is some edits for each origin of a large cluster, and takes a third of a millisecond.
-const headsMax = 2048
+// A waitingHead is zero once it has been taken in.
+type waitingHead struct {
+	counter uint64
+	hash    causal.Hash
+	life    causal.Life
+}
 
 func (q *headQueue) add(heads []batchEnd) {
-	if q.waiting = append(q.waiting, heads...); len(q.waiting) >= headsMax {
-		q.drain()
-	}
-}
-
-// drain must come before any use of the clock or its hashes.
-func (q *headQueue) drain() {
-	q.drainClock()
-	for _, h := range q.waiting {
-		q.s.progress.Hashes[h.Origin] = h.Digest
+	for i := range heads {
+		h := &heads[i]
+		w := q.latest.At(h.Origin)
+		if w.counter == 0 {
+			q.origins = append(q.origins, h.Origin)
+		}
+		w.counter, w.hash = max(w.counter, h.Counter), h.Digest
+		w.life = causal.Life{First: max(w.life.First, h.life.First), Last: max(w.life.Last, h.life.Last)}
 		q.s.HashHistory.add(h)
 	}
-	q.waiting, q.clocked = q.waiting[:0], 0
 }
 
-// drainClock is drain for a frontier, which has no hashes.
-func (q *headQueue) drainClock() {
-	for _, h := range q.waiting[q.clocked:] {
-		q.s.progress.Clock.Raise(h.Dot)
-		q.s.progress.Lives.Extend(h.Origin, h.life)
+// drain must come before any use of the clock, its hashes or its lives.
+func (q *headQueue) drain() {
+	p := &q.s.progress
+	for _, origin := range q.origins {
+		w := q.latest.At(origin)
+		p.Clock.Raise(causal.Dot{Origin: origin, Counter: w.counter})
+		p.Lives.Extend(origin, w.life)
+		p.Hashes[origin], *w = w.hash, waitingHead{}
 	}
-	q.clocked = len(q.waiting)
+	q.origins = q.origins[:0]
+}
+
+// head returns an origin's entry in the clock, and its hash. It needs no drain.
+func (q *headQueue) head(o causal.Origin) (uint64, causal.Hash) {
+	if w := q.latest.Get(o); w.counter > 0 {
+		return max(w.counter, q.s.progress.Clock[o]), w.hash
+	}
+	return q.s.progress.Clock[o], q.s.progress.Hashes[o]
 }
 
 // checkpoint readies the memtable for a flush, and returns that flush's metadata.

@@ -280,14 +280,17 @@ func (l *Log) closeFiles() error { return errors.Join(l.window.close(), l.own.cl
 // Append adds entries and returns the last one's position. They can be read at
 // once, and are durable after Sync. The log keeps their bytes.
 func (l *Log) Append(entries ...Entry) uint64 {
+	const prefetchEntries = 8
 	l.mu.Lock()
-	for _, e := range entries {
-		l.head++
+	for i, e := range entries {
+		if l.head++; i%prefetchEntries == 0 {
+			l.tail.prefetchRoom(2 * prefetchEntries)
+		}
 		if e.Position, e.twin = l.head, 0; l.isOwn(e) {
 			l.ownHead++
 			e.twin, l.unwritten = l.ownHead, l.unwritten+e.size()
 		}
-		l.tail.add(e)
+		l.tail.add(&e)
 		if !e.Hole() {
 			l.origins.At(e.First.Origin).add(Run{e.First.Counter - 1, e.Last().Counter}, e.Position)
 		}

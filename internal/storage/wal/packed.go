@@ -23,6 +23,8 @@ const (
 	followsBytes = 7
 	// prefetchAhead is how many entries before its turn a batch is fetched. It may have waited a second for a sync.
 	prefetchAhead = 4
+	// Past prefetchBytesMax of a batch, the processor sees for itself what comes next.
+	prefetchBytesMax = 256
 	// A codebook is extended once that would have saved wasteFactor times its size, and wasteBytesMin more.
 	wasteFactor, wasteBytesMin = 2, 256
 )
@@ -145,12 +147,11 @@ func (w *blockPacker) appendPayload(b []byte, at place, entries []Entry, limit i
 
 // prefetchBatch brings the start of an entry's batch into the processor's cache, in the form that is likely to be used.
 func prefetchBatch(e *Entry) {
-	const bytesMax = 256 // past which the processor sees for itself what comes next
 	form := e.Packed
 	if form == nil {
 		form = e.Batch
 	}
-	prefetch.All(form[:min(len(form), bytesMax)])
+	prefetch.All(form[:min(len(form), prefetchBytesMax)])
 }
 
 // A placedCodebook is the last that a scanner has read, and the block that it was in.

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // A Skipped entry is one that Cursor.Skim has passed over.
@@ -41,6 +42,7 @@ func (c *Cursor) Skim(s *Skim, needless causal.BriefTerms, until uint64) error {
 		if last, terms := p.skim(i); terms == needless && terms != (causal.BriefTerms{}) {
 			s.Skipped = append(s.Skipped, Skipped{c.position, last})
 		} else if e, ok := p.entry(i, &s.plain); ok {
+			prefetch.All(e.Batch[:min(len(e.Batch), prefetchBytesMax)])
 			s.Entries = append(s.Entries, e)
 		} else {
 			s.Entries = append(s.Entries, Entry{Position: c.position, Lost: true})

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // tailChunkBytes bounds what is copied as the tail grows, and what is held after it has been dropped.
@@ -31,7 +32,15 @@ func (c chunk) from(i int) chunk {
 	return chunk{slices.Clip(c.entries[i:]), slices.Clip(c.origins[i:])}
 }
 
-func (t *tail) add(e Entry) {
+// prefetchRoom fetches the places of the next few entries, which were cleared too long ago to be in the processor's cache.
+func (t *tail) prefetchRoom(entries int) {
+	if len(t.chunks) > 0 {
+		used := t.chunks[len(t.chunks)-1].entries
+		prefetch.All(used[len(used):min(len(used)+entries, cap(used))])
+	}
+}
+
+func (t *tail) add(e *Entry) {
 	if last := len(t.chunks) - 1; last < 0 {
 		t.chunks, t.lastBytes = append(t.chunks, chunk{}), 0
 	} else if t.lastBytes >= tailChunkBytes {
@@ -39,7 +48,7 @@ func (t *tail) add(e Entry) {
 		t.chunks, t.lastBytes = append(t.chunks, chunk{make([]Entry, 0, room), make([]causal.Origin, 0, room)}), 0
 	}
 	last := &t.chunks[len(t.chunks)-1]
-	last.entries, last.origins = append(last.entries, e), append(last.origins, e.First.Origin)
+	last.entries, last.origins = append(last.entries, *e), append(last.origins, e.First.Origin)
 	t.bytes, t.lastBytes = t.bytes+e.memory(), t.lastBytes+e.memory()
 }
 

@@ -51,6 +51,7 @@ type window struct {
 	buckets []uint32 // the count at which each one's latest was listed
 	listed  uint32   // counts them, and may wrap
 	credit  int      // bounds the work of keeping old edits in the ring
+	floored int // how many of the oldest are under the floor already
 }
 
 type listedEdit struct {
@@ -190,13 +191,30 @@ func (w *window) note(hash uint32, dot causal.Dot) {
 	w.credit = min(w.credit+1, w.capacity/2)
 	if len(w.ring) < w.capacity {
 		w.grow()
+	} else if w.floored > 0 {
+		w.floored--
 	} else {
 		for oldest := w.at(w.listed + 1); !w.drop(oldest.dot); oldest = w.at(w.listed + 1) {
 			w.credit--
 			w.link(oldest.hash, oldest.dot)
 		}
+		w.floorAhead()
 	}
 	w.link(hash, dot)
+}
+
+// floorAhead puts some of the edits after the oldest under the floor, as far as that costs no reference.
+// One at a time, each would find both clocks gone from the processor's cache.
+func (w *window) floorAhead() {
+	const aheadShare = 32
+	for w.floored < w.capacity/aheadShare && (len(w.references) == 0 || w.shared != nil) {
+		dot := w.at(w.listed + 2 + uint32(w.floored)).dot
+		if len(w.references) > 0 && !w.shared.Covers(dot) {
+			return
+		}
+		w.floor.Raise(dot)
+		w.floored++
+	}
 }
 
 // link puts an edit in the ring's next place. A bucket that is empty, or has wrapped, only leads to other keys' edits.
