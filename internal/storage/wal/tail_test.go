@@ -24,7 +24,7 @@ func TestATailInChunksHoldsWhatOneSliceWould(t *testing.T) {
 			"add": func(t *rapid.T) {
 				head++
 				e := Entry{Position: head, Batch: batch[:rapid.IntRange(0, 4).Draw(t, "quarters")*len(batch)/4]}
-				got.add(e)
+				got.add(&e)
 				want, bytes = append(want, e), bytes+e.size()
 			},
 			"shrink": func(t *rapid.T) {
