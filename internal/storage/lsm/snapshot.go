@@ -1,6 +1,9 @@
 package lsm
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // A Snapshot is a tree as it was at one moment. Making one copies no entry and sorts nothing,
 // but it keeps that moment's memtables and tables until it is closed.
@@ -69,15 +72,40 @@ func (w *Walk) hasViewsOf(keys span) bool {
 }
 
 // Bytes returns about how much of the tables a range of keys takes. It reads no block.
-func (sn *Snapshot) Bytes(keys Range) (bytes int64) {
+func (sn *Snapshot) Bytes(keys Range) (size int64) {
 	for _, p := range sn.version.partitions {
 		for _, table := range p.tables {
 			if table.overlaps(keys.span()) {
-				bytes += newVirtualTable(table.file, table.within(keys.span())).bytes
+				size += newVirtualTable(table.file, table.within(keys.span())).bytes
 			}
 		}
 	}
-	return bytes
+	return size
+}
+
+// Landmarks returns up to so many keys of a range, in order, which part its tables' blocks about evenly.
+// They need have no value. It reads no block.
+func (sn *Snapshot) Landmarks(keys Range, most int) (chosen [][]byte) {
+	stride, passed := 1, 0
+	for _, p := range sn.version.partitions {
+		for _, table := range p.tables {
+			for key := range table.file.Landmarks {
+				if !table.holds(key) || !keys.span().holds(key) {
+					continue
+				} else if passed++; passed%stride == 0 {
+					chosen = append(chosen, bytes.Clone(key))
+				}
+				if len(chosen) > most {
+					for i := range len(chosen) / 2 {
+						chosen[i] = chosen[2*i+1]
+					}
+					chosen, stride = chosen[:len(chosen)/2], 2*stride
+				}
+			}
+		}
+	}
+	slices.SortFunc(chosen, bytes.Compare)
+	return chosen
 }
 
 // Close lets go of the moment. It must be called once.

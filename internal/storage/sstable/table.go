@@ -168,6 +168,16 @@ func (t *Table) BytesBefore(key []byte) int64 {
 	return parseSpan(e.Value).offset
 }
 
+// Landmarks yields keys that are some blocks apart, in order. Each lasts until the next. It reads no block.
+func (t *Table) Landmarks(yield func(key []byte) bool) {
+	var e entries
+	for _, start := range t.index.starts {
+		if e.start(t.index.encoded[start:]); e.next() && !yield(e.Key) {
+			return
+		}
+	}
+}
+
 // KeyBelow returns the start of the block that is so many before key's own, or nil if the table begins no sooner. It reads no block.
 func (t *Table) KeyBelow(key []byte, blocks int) []byte {
 	var e entries

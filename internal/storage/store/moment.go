@@ -62,6 +62,14 @@ func (m *Moment) Records(keys Range, backward bool) *Records {
 // Bytes returns about how much disk the flushed records of a range take.
 func (m *Moment) Bytes(keys Range) int64 { return m.tree.Bytes(keys.inTree()) }
 
+// Landmarks returns up to so many keys of a range, in order, which part its flushed records about evenly.
+func (m *Moment) Landmarks(keys Range, most int) (chosen []string) {
+	for _, key := range m.tree.Landmarks(keys.inTree(), most) {
+		chosen = append(chosen, string(key[1:]))
+	}
+	return chosen
+}
+
 // Close lets go of the moment, and never fails. The records and walks that it has given last until they are closed.
 func (m *Moment) Close() error {
 	m.tree.Close()

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/storage/envelope"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/storage/wide"
 )
 
@@ -23,14 +24,18 @@ const (
 	lookRounds = 20
 	// surveyRecords are read in each round of a renewal's walk, which takes about as long as a training.
 	surveyRecords = 200_000
+	// In a store that one round cannot walk, it reads only placeRecords at each of up to surveyPlaces.
+	surveyPlaces, placeRecords = 1024, 128
 	// firstClientKey is the least key that is not reserved.
 	firstClientKey = document.Prefix
 )
 
-// A renewal is one in progress. It keeps every stride-th value of the store, and doubles that as the sample fills.
+// A renewal is one in progress. It keeps every stride-th value that it reads, and doubles that as the sample fills.
 type renewal struct {
-	replaces       []envelope.ID // the newest first, so that a crash leaves the oldest to ask for another renewal
-	next           string        // the key from which its walk goes on, or "" once that has ended
+	replaces []envelope.ID // the newest first, so that a crash leaves the oldest to ask for another renewal
+	next     string        // the key from which its walk goes on, or "" once that has ended
+	// places, unless it is nil, has the keys at which the walk has yet to read, since the store is too large to read whole.
+	places         []string
 	stride, passed int
 	sample         []sampled
 	bytes          int
@@ -127,11 +132,38 @@ func (t *Trainer) renew(ctx context.Context) (*envelope.Dictionary, error) {
 	return nil, nil
 }
 
-// survey walks on through the store. A wide record is left out, as its values are too many to be typical.
+// survey goes on through the store for a quarter of a round. It takes seconds however large that is, so a restart,
+// which begins it again, costs little.
 func (t *Trainer) survey(ctx context.Context, r *renewal) error {
+	if r.next == firstClientKey && t.eng.Store().Entries() > surveyRecords {
+		now := t.eng.Store().Moment()
+		r.places = now.Landmarks(store.Range{From: firstClientKey}, surveyPlaces)
+		if _ = now.Close(); len(r.places) < surveyPlaces/4 { // they are few, or are mostly in memory
+			r.places = nil
+		}
+	}
 	task := budget.Task{Budget: t.eng.Options().Budget, Priority: budget.Compaction}
-	records, began := t.eng.Store().SoundRecords(r.next), time.Now()
-	for read := 0; records.Valid() && read < surveyRecords && time.Since(began) < t.eng.Options().Round/4; read++ {
+	until := time.Now().Add(t.eng.Options().Round / 4)
+	if r.places == nil {
+		return t.surveyFrom(ctx, r, &task, surveyRecords, until)
+	}
+	for ; len(r.places) > 0 && time.Now().Before(until); r.places = r.places[1:] {
+		r.next = max(r.next, r.places[0])
+		if err := t.surveyFrom(ctx, r, &task, placeRecords, until); err != nil || r.next == "" {
+			return err
+		}
+	}
+	if len(r.places) == 0 {
+		r.next = ""
+	}
+	return nil
+}
+
+// surveyFrom reads up to so many records from r.next on, and moves that past them.
+// A wide record is left out, as its values are too many to be typical.
+func (t *Trainer) surveyFrom(ctx context.Context, r *renewal, task *budget.Task, most int, until time.Time) error {
+	records := t.eng.Store().SoundRecords(r.next)
+	for read := 0; records.Valid() && read < most && (read < placeRecords || time.Now().Before(until)); read++ {
 		if record := records.PeekNarrow(); record != nil {
 			for _, v := range record.Versions {
 				if n := wide.Length(v.Value); teaches(n) {
@@ -173,7 +205,7 @@ func (r *renewal) consider(key []byte, dot causal.Dot, length, sampleBytes int) 
 // declareSuccessor trains on the store's sample, and on up to half as much of what has lately been written.
 // A store with less than a sample is better off with no dictionary.
 func (t *Trainer) declareSuccessor(ctx context.Context, r *renewal) (next *envelope.Dictionary, err error) {
-	if r.stride > 1 || r.bytes >= t.sampleBytes {
+	if r.stride > 1 || r.bytes >= t.sampleBytes || r.places != nil && r.bytes >= t.sampleBytes/8 {
 		sample := slices.Concat(r.sample, t.lastSample[:min(len(t.lastSample), len(r.sample)/2)])
 		// A dictionary is judged by the end of its sample, which in key order would be all of one kind.
 		rand.New(rand.NewPCG(0, 0)).Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
