@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"math"
 	"path"
+	"slices"
 	"strings"
 	"time"
 )
@@ -20,13 +21,16 @@ type Machine struct {
 	Scheduler *Scheduler
 }
 
-// controlGroups returns the folders of this process's control group and of those above it.
-func controlGroups(root fs.FS) (dirs []string) {
-	const groups = "sys/fs/cgroup"
+// controlGroups returns the folders of this process's control group and of those above it, in the hierarchy that is
+// mounted at a folder and has a controller. Version 2 has one hierarchy, whose controller is "".
+func controlGroups(root fs.FS, mount, controller string) (dirs []string) {
 	own, _ := fs.ReadFile(root, "proc/self/cgroup")
-	if _, group, ok := strings.Cut("\n"+string(own), "\n0::"); ok {
-		group, _, _ = strings.Cut(group, "\n")
-		for dir := path.Join(groups, group); strings.HasPrefix(dir, groups); dir = path.Dir(dir) {
+	for line := range strings.Lines(string(own)) {
+		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		if len(fields) < 3 || !slices.Contains(strings.Split(fields[1], ","), controller) {
+			continue
+		}
+		for dir := path.Join(mount, fields[2]); strings.HasPrefix(dir, mount); dir = path.Dir(dir) {
 			dirs = append(dirs, dir)
 		}
 	}
@@ -36,12 +40,22 @@ func controlGroups(root fs.FS) (dirs []string) {
 // quota returns the lowest limit, in cores, among this process's control groups.
 func quota(root fs.FS) float64 {
 	cores := math.Inf(1)
-	for _, dir := range controlGroups(root) {
-		text, _ := fs.ReadFile(root, dir+"/cpu.max") // missing, or "max", where there is none
+	limit := func(files ...string) {
+		var text string
+		for _, file := range files {
+			part, _ := fs.ReadFile(root, file) // missing, "max" or -1, where there is none
+			text += string(part)
+		}
 		var allowed, period float64
-		if _, err := fmt.Sscan(string(text), &allowed, &period); err == nil {
+		if _, err := fmt.Sscan(text, &allowed, &period); err == nil && allowed > 0 {
 			cores = min(cores, allowed/period)
 		}
+	}
+	for _, dir := range controlGroups(root, "sys/fs/cgroup", "") {
+		limit(dir + "/cpu.max")
+	}
+	for _, dir := range controlGroups(root, "sys/fs/cgroup/cpu", "cpu") {
+		limit(dir+"/cpu.cfs_quota_us", dir+"/cpu.cfs_period_us")
 	}
 	return cores
 }

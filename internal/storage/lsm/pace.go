@@ -17,9 +17,9 @@ const (
 	flushTimeMax = 4 * time.Second
 	// However full the core, compaction takes up to shareMax of it as it falls behind.
 	shareMax = 0.5
-	// Writes stall once memtables hold stallMemtables times MemtableBytes. At a starved member, flushes wait until
-	// they hold waitingMemtables, and meanwhile have starvedFlushShareMin, so that they soon see that end.
-	waitingMemtables, stallMemtables, starvedFlushShareMin = 1.75, 2.5, 0.005
+	// Writes stall once memtables hold stallMemtables times MemtableBytes. With no time to spare, flushes wait until
+	// they hold waitingMemtables, and meanwhile have flushShareMin, so that they soon see that end.
+	waitingMemtables, stallMemtables, flushShareMin = 1.75, 2.5, 0.005
 )
 
 // An intake is how fast flushes bring bytes. Tree.mu guards it.
@@ -77,13 +77,14 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 	return func(taken int) time.Duration {
 		t.mu.RLock()
 		defer t.mu.RUnlock()
-		switch hurried := t.awaited.Load() > 0 || len(t.frozen) > 1; {
-		case t.awaited.Load() == 0 && t.opts.Budget.Starved():
-			return t.starvedFlushRest()
-		case hurried && (t.active.bytes == 0 || t.memtablesBytes() > 2*t.opts.MemtableBytes):
+		switch awaited := t.awaited.Load() > 0; {
+		case awaited && (t.active.bytes == 0 || t.memtablesBytes() > 2*t.opts.MemtableBytes):
 			return 0
-		case hurried:
+		case awaited:
 			return t.opts.ifShared(budget.Slice)
+		case len(t.frozen) > 1 || t.opts.Budget.Starved():
+			spare := max(t.opts.Budget.Deference(budget.Compaction), t.opts.ifShared(budget.Slice))
+			return min(spare, t.restForRoom())
 		case t.active.size() > t.opts.MemtableBytes*7/8:
 			return t.opts.ifShared(restMin)
 		}
@@ -91,13 +92,13 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 	}
 }
 
-// starvedFlushRest lets a flush wait while the memtables have room, and gives it more of the core as that runs out.
-// So a surge costs no flush at first, and a member that stays starved settles at the share that its flushes need,
-// without a stall. It needs mu.
-func (t *Tree) starvedFlushRest() time.Duration {
+// restForRoom is the longest rest of a flush that has fallen behind. It may wait for spare time while the memtables
+// have room, and takes more of the core as that runs out. So a surge costs no flush at first, and a member that stays
+// starved settles at the share that its flushes need, without a stall. It needs mu.
+func (t *Tree) restForRoom() time.Duration {
 	held := float64(t.memtablesBytes()) / float64(t.opts.MemtableBytes)
 	share := min((held-waitingMemtables)/(stallMemtables-waitingMemtables), 1)
-	return time.Duration(float64(budget.Slice) * (1/max(share, starvedFlushShareMin) - 1))
+	return time.Duration(float64(budget.Slice) * (1/max(share, flushShareMin) - 1))
 }
 
 // compactionRest shortens as compactions fall behind, and is none well before

@@ -86,7 +86,11 @@ func (f *follower) retain(full bool) {
 // advance follows the log for one step, and reports whether the indexes are then at just a moment's position.
 func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, err error) {
 	indexes, seen := f.set.all(), now.Session()
+	began := time.Now()
 	defer func() {
+		for _, ix := range indexes {
+			ix.redo += min(time.Since(began), 4*budget.Slice) // a longer step has waited for a core
+		}
 		if reached {
 			f.set.caughtUpAt.Store(int64(time.Since(f.set.opened)))
 		}
@@ -98,7 +102,7 @@ func (f *follower) advance(ctx context.Context, now *kv.Moment) (reached bool, e
 		ix.Seen = seen
 	}
 	f.set.unsynced.forgetUpTo(f.set.eng.Log().Synced())
-	for edits, began := 0, time.Now(); edits < stepEdits && time.Since(began) < budget.Slice; {
+	for edits := 0; edits < stepEdits && time.Since(began) < budget.Slice; {
 		if len(f.pending) == 0 {
 			f.pending, f.skipped, err = f.log.Skim(causal.BriefTerms(f.catalog.id), now.Position, f.room[:])
 			if err != nil {

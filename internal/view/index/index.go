@@ -94,7 +94,8 @@ type index struct {
 	memtableLimit func() int64
 	lastFlush     lsm.Flush
 	flushedAt     time.Time
-	flushedTo     uint64 // the Position of the last flush that was begun
+	redo          time.Duration // spent on following since then, as it would be again after a restart
+	flushedTo     uint64        // the Position of the last flush that was begun
 	writes        []sstable.Entry
 	buf           []byte // holds the keys and values of writes
 }
@@ -202,7 +203,7 @@ func (ix *index) flush() {
 	ix.Opening = ix.opening
 	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
 	ix.lastFlush = ix.tree.Freeze(metadata)
-	ix.memtableBytes, ix.flushedAt, ix.flushedTo = 0, time.Now(), ix.Position
+	ix.memtableBytes, ix.flushedAt, ix.redo, ix.flushedTo = 0, time.Now(), 0, ix.Position
 }
 
 // saved returns the checkpoint that a restart would go on from.

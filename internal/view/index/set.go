@@ -41,6 +41,8 @@ const (
 	followEvery = 40 * time.Millisecond
 	// flushRounds bounds how much of the log is kept for the indexes, and read again after a restart.
 	flushRounds = 30
+	// redoMax bounds the time that following that takes. Edits that need reads take ten times as long as the others.
+	redoMax = time.Second
 	// reopenRounds spaces out the attempts to open an index whose disk is failing.
 	reopenRounds = 10
 	// memoryShare is the part of the member's memory that the indexes' memtables have between them.
@@ -328,7 +330,7 @@ func (s *Set) tend() {
 		}
 		changed := ix.memtableBytes > 0 || ix.Position != ix.flushedTo || ix.unproven.Load() ||
 			!full && ix.rewindTo() == ix.Position && ix.saved().rewindTo() < ix.Position
-		if changed && !ix.failed() && (full || time.Since(ix.flushedAt) >= flushRounds*s.round) {
+		if changed && !ix.failed() && (full || ix.redo >= redoMax || time.Since(ix.flushedAt) >= flushRounds*s.round) {
 			ix.flush()
 		}
 	}

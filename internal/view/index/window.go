@@ -51,7 +51,7 @@ type window struct {
 	buckets []uint32 // the count at which each one's latest was listed
 	listed  uint32   // counts them, and may wrap
 	credit  int      // bounds the work of keeping old edits in the ring
-	floored int // how many of the oldest are under the floor already
+	floored int      // how many of the oldest are under the floor already
 }
 
 type listedEdit struct {
