@@ -54,7 +54,7 @@ var layers = [][]string{
 	{"format", "causal/abridge", "peercall"},
 	{"frame", "packed", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide", "view/selector", "edge/wire"},
-	{"storage/merge", "edge/outbox"},
+	{"storage/merge", "edge/outbox", "replication/packing"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed", "edge/view/overlay"},
 	{"remaking"},
 	{"engine"},

@@ -46,15 +46,6 @@ func (a *arrival) reset() {
 	a.form = packed.Batch{}
 }
 
-// plainBatches returns some batches that have no packed form.
-func plainBatches(batches [][]byte) []packed.Batch {
-	forms := make([]packed.Batch, len(batches))
-	for i := range batches {
-		forms[i].Plain = batches[i]
-	}
-	return forms
-}
-
 // sharedBytesMax is the largest frame that a few of its batches may keep alive. The
 // log and the parking count only the batches, and a returning member can use few of each frame's.
 const sharedBytesMax = 32 << 10
@@ -102,7 +93,7 @@ type Tally struct {
 // It never waits for a dependency, since two links could then deadlock: such a
 // batch is parked, or dropped and subscribed to again (R3).
 func (eng *Engine) Deliver(ctx context.Context, batches [][]byte) (Tally, error) {
-	return eng.DeliverPacked(ctx, plainBatches(batches))
+	return eng.DeliverPacked(ctx, packed.Wrap(batches))
 }
 
 // DeliverPacked is Deliver for batches that may have come packed. The log keeps that form too, and copies it if it can.
@@ -115,7 +106,7 @@ func (eng *Engine) DeliverPacked(ctx context.Context, batches []packed.Batch) (T
 
 // DeliverLocal is Deliver for batches that this member has just made, or has read from a log that it set aside.
 func (eng *Engine) DeliverLocal(ctx context.Context, batches [][]byte) (Tally, error) {
-	return eng.deliver(ctx, plainBatches(batches), true)
+	return eng.deliver(ctx, packed.Wrap(batches), true)
 }
 
 // deliver applies batches, and then all the parked ones that they free. Those can be megabytes, so it gives way between pieces of them.

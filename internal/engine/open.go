@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/store"
@@ -277,7 +278,7 @@ func (eng *Engine) replayEntries(g *group, entries []wal.Entry) error {
 			batches = append(batches, e.Batch)
 		}
 	}
-	if _, err := parsed.parse(plainBatches(batches)); err != nil {
+	if _, err := parsed.parse(packed.Wrap(batches)); err != nil {
 		return fmt.Errorf("an entry from %d on is malformed: %w", entries[0].Position, disk.ErrDamaged)
 	}
 	arrivals := parsed.arrivals

@@ -13,6 +13,15 @@ type Batch struct {
 	Hash causal.Hash
 }
 
+// Wrap returns some plain batches as Batches that have no packed form.
+func Wrap(plain [][]byte) []Batch {
+	batches := make([]Batch, len(plain))
+	for i := range plain {
+		batches[i].Plain = plain[i]
+	}
+	return batches
+}
+
 // Size returns the bytes of both forms.
 func (b *Batch) Size() int { return len(b.Plain) + len(b.Bytes) }
 

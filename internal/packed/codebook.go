@@ -22,6 +22,7 @@ type Codebook struct {
 	authors, needs, extras, prefixes []string
 	patterns                         []pattern
 	id                               atomic.Uint64 // zero until it is first asked for
+	size                             atomic.Int64  // likewise
 }
 
 // Empty reports whether c lists nothing, so that the zero Codebook reads its batches.
@@ -36,6 +37,14 @@ func (c *Codebook) ID() uint64 {
 		c.id.Store(xxhash.Sum64(c.Append(nil)))
 	}
 	return c.id.Load()
+}
+
+// Size returns the length of c's encoding.
+func (c *Codebook) Size() int {
+	if c.size.Load() == 0 {
+		c.size.Store(int64(len(c.Append(nil))))
+	}
+	return int(c.size.Load())
 }
 
 // Append appends c's encoding to b.

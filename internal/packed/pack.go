@@ -32,6 +32,13 @@ func NewPacker(book *Codebook) *Packer {
 	return p
 }
 
+// NewFixedPacker returns one that is never to be revised, and so keeps no count of what its codebook lacks.
+func NewFixedPacker(book *Codebook) *Packer {
+	p := new(Packer) // whose lists have no room
+	p.use(book, false)
+	return p
+}
+
 // Codebook returns the one that Pack uses now.
 func (p *Packer) Codebook() *Codebook { return p.book }
 

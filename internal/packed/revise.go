@@ -31,7 +31,9 @@ type list[T cmp.Ordered] struct {
 func (l *list[T]) hit(number int) { l.uses[number-1]++ }
 
 func (l *list[T]) miss(item T, bytes int) {
-	if len(l.misses) >= missesMax {
+	if l.itemsMax == 0 {
+		return
+	} else if len(l.misses) >= missesMax {
 		clear(l.misses)
 	}
 	if l.misses[item]++; l.misses[item] >= usesMin && len(l.items) < l.itemsMax {
@@ -117,6 +119,9 @@ func (p *Packer) Extend() { p.revise(true) }
 // Renew moves on to a codebook of only what has been used or missed often since the last renewal.
 // It is for a holder that must store the codebook again in any case, as a log does in each file.
 func (p *Packer) Renew() { p.revise(false) }
+
+// Adopt moves on to another's codebook. With keep set the counts of uses go on, as they do after Extend.
+func (p *Packer) Adopt(book *Codebook, keep bool) { p.use(book, keep) }
 
 func (p *Packer) revise(keep bool) {
 	book := &Codebook{authors: p.authors.chosen(keep), needs: p.needs.chosen(keep)}

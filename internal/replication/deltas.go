@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/delta"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -18,7 +19,7 @@ type deltaHost struct{ g *Gossip }
 func (h deltaHost) Step(e protocol.Event) { h.g.step(e) }
 
 func (h deltaHost) Deliver(batches [][]byte) (replica.Tally, error) {
-	return h.g.deliver(batches)
+	return h.g.deliver(packed.Wrap(batches))
 }
 
 func (h deltaHost) Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (*transport.Conn, func(), error) {

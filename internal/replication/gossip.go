@@ -15,11 +15,13 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/delta"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/link3"
 	"depotledger.example/depot/internal/replication/nodestate"
+	"depotledger.example/depot/internal/replication/packing"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
 	"depotledger.example/depot/internal/replication/stream"
@@ -92,6 +94,7 @@ type Gossip struct {
 	toTell     signal.Nudge // starts a round early
 	bandwidth  *budget.Bandwidth
 	turns      *stream.Turns
+	codebooks  *packing.Codebooks
 	oldReplays link3.Replays
 	bulkQueue  signal.Mutex  // held by the first of the batches that wait for the line
 	bulk       budget.Window // guarded by mu
@@ -135,7 +138,7 @@ func Start(opts Options, ln net.Listener) *Gossip {
 	g := &Gossip{
 		Options: opts, self: opts.Replica.Origin().Member(), began: time.Now(), canvassing: signal.NewMutex(), bulkQueue: signal.NewMutex(),
 		toTell: signal.NewNudge(), bandwidth: budget.NewBandwidth(opts.RepairRate), turns: stream.NewTurns(opts.Round),
-		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{},
+		conns: map[*transport.Conn]bool{}, links: map[causal.MemberID]*link{}, codebooks: packing.NewCodebooks(),
 		dialer:  dialer{dialing: map[causal.MemberID]bool{}, otherProtocol: map[causal.MemberID]bool{}, issued: map[causal.MemberID]bool{}},
 		hearsay: hearsay{forced: lately{}, tainted: lately{}},
 		ages:    removalAges{made: recallForcings(opts), clock: causal.Clock{}, gained: lately{}},
@@ -248,8 +251,8 @@ func (g *Gossip) carryOut(r protocol.Ready) {
 }
 
 // deliver hands a frame's batches to the replica.
-func (g *Gossip) deliver(batches [][]byte) (replica.Tally, error) {
-	tally, err := g.Replica.Deliver(g.ctx, batches)
+func (g *Gossip) deliver(batches []packed.Batch) (replica.Tally, error) {
+	tally, err := g.Replica.DeliverPacked(g.ctx, batches)
 	g.Counters.Delivered.Add(uint64(tally.Delivered))
 	g.Counters.Duplicates.Add(uint64(tally.Duplicates))
 	g.Counters.Dropped.Add(uint64(tally.Dropped))

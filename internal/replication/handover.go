@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
@@ -154,7 +155,7 @@ func (g *Gossip) takeHandOver(ctx context.Context, conn *transport.Conn, request
 			batches = append(batches, r.Bytes())
 		}
 		stopPings := wire.KeepOpen(ctx, conn, g.Round)
-		_, err = g.deliver(batches)
+		_, err = g.deliver(packed.Wrap(batches))
 		if stopPings(); err != nil { // the answer shows how far it has come
 			g.Logger.Debug("some edits that were handed over are not taken", "from", g.name(conn.Peer), "error", err)
 		}

@@ -12,11 +12,13 @@ import (
 	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/format"
-	"depotledger.example/depot/internal/frame"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/link3"
+	"depotledger.example/depot/internal/replication/packing"
 	"depotledger.example/depot/internal/replication/protocol"
+	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
@@ -50,11 +52,16 @@ type link struct {
 	// sent is the log position up to which own edits have been written to the connection.
 	sent atomic.Uint64
 
+	encoder stream.Encoder // the writer's
+
 	// The reader's.
 	clocks  abridge.Abridger
-	decoder frame.Decoder
+	decode  decode
 	reached int64 // its place in the lineup
 }
+
+// A decode returns the batches of a link's next frame.
+type decode func(frame []byte) ([]packed.Batch, error)
 
 // runLink carries a link until it fails. It calls opened once the link is up.
 // A caller gives the peer's introduction.
@@ -89,8 +96,10 @@ func (g *Gossip) runLink(conn *transport.Conn, dialed bool, address string, intr
 	clock := g.Replica.SyncedClock(g.ctx, false)
 	l := &link{g: g, conn: conn, toSend: signal.NewNudge(), turn: signal.NewMutex(), address: address, introduced: peer}
 	if conn.Link == format.Previous {
-		l.old = l.newTranslator()
+		l.old, l.encoder, l.decode = l.newTranslator(), new(link3.Encoder), new(link3.Decoder).Batches
 		defer l.old.Close()
+	} else {
+		l.encoder, l.decode = packing.NewEncoder(g.codebooks), packing.NewDecoder(g.codebooks).Batches
 	}
 	if !l.open(dialed, clock) {
 		return wire.RefusedBusy
@@ -166,8 +175,7 @@ func (l *link) read() error {
 		case kind == wire.KindHeads:
 			err = l.g.guard.Hear(l.conn.Peer, payload)
 		case kind == wire.KindEdits:
-			err = l.hearEdits(l.decoder.Batches, payload)
-			l.conn.Recycle(payload)
+			err = l.hearEdits(l.decode, payload)
 		case kind == wire.KindSightings:
 			err = l.hearSightings(payload)
 		case kind == wire.KindRevoked:
@@ -223,7 +231,7 @@ func (l *link) hearMessage(payload []byte) error {
 }
 
 // hearEdits gives a frame to the spool if there is one, and else to the replica.
-func (l *link) hearEdits(decode func([]byte) ([][]byte, error), payload []byte) error {
+func (l *link) hearEdits(decode decode, payload []byte) error {
 	g := l.g
 	batches, err := decode(payload)
 	if err != nil {
@@ -231,7 +239,7 @@ func (l *link) hearEdits(decode func([]byte) ([][]byte, error), payload []byte) 
 	}
 	applied := protocol.Applied{Peer: l.conn.Peer, Batches: len(batches), Bytes: len(payload)}
 	for _, b := range batches {
-		applied.Cost += len(b) + protocol.BatchOverhead
+		applied.Cost += len(b.Plain) + protocol.BatchOverhead
 	}
 	g.mu.Lock()
 	refused, catchingUp := g.core.Refused(), g.core.CatchingUp()
@@ -257,7 +265,7 @@ func (l *link) hearEdits(decode func([]byte) ([][]byte, error), payload []byte) 
 
 // deliver fails only for a malformed batch, or one of another branch. On any other error the edits are dropped, and are
 // subscribed to again.
-func (l *link) deliver(batches [][]byte) (replica.Tally, error) {
+func (l *link) deliver(batches []packed.Batch) (replica.Tally, error) {
 	g := l.g
 	tally, err := g.deliver(batches)
 	if l.reached = cmp.Or(tally.Last, l.reached); err != nil {

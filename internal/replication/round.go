@@ -125,8 +125,10 @@ func (g *Gossip) round(spare float64) error {
 	if g.Replica.Log().HoldsBack() {
 		round.Held = g.Replica.Clock()
 	}
+	var members, links int
 	g.change(func() {
 		g.setRoster(roster)
+		members, links = g.core.Members(), len(g.links)
 		g.reviewGeneration()
 		round.Founding = g.NodeState.Get().Stale == nodestate.Founding
 		round.Debut = g.NodeState.Get().Stale != "" && slices.Contains(roster.Joined(), g.self)
@@ -152,6 +154,7 @@ func (g *Gossip) round(spare float64) error {
 		g.judgeLevel()
 		g.lateness.Store(new(g.core.Lateness()))
 	})
+	g.codebooks.Review(time.Now(), members, links)
 	return g.Replica.RaiseWatermark(g.ctx, g.rounds.raised) // which only this goroutine's Step sets
 }
 

@@ -48,7 +48,7 @@ type writer struct {
 func (l *link) write(ctx context.Context) error {
 	w := &writer{link: l, sentAt: time.Now()}
 	w.lane = stream.NewLane(stream.Options{
-		Replica: l.g.Replica, Turn: l.g.turns.For(l.conn.Peer),
+		Replica: l.g.Replica, Encoder: l.encoder, Turn: l.g.turns.For(l.conn.Peer),
 		Bandwidth: l.g.bandwidth, Read: &l.g.Counters.LogEditsRead,
 	})
 	w.toldRevoked, w.toldSightings = map[string]bool{}, map[causal.MemberID]stability.Sighting{}
@@ -144,7 +144,7 @@ func (w *writer) send(ctx context.Context) (busy bool, p stream.Progress, err er
 			w.conn.Queue(wire.KindMessage, m.Append(nil, &w.clocks))
 		}
 		if len(w.frame) > 0 {
-			w.conn.Queue(wire.KindEdits, w.lane.Pieces(w.frame)...)
+			w.conn.Queue(wire.KindEdits, w.encoder.Pieces(w.frame)...)
 		} else if !sends {
 			w.conn.Queue(wire.KindPing, nil)
 		}

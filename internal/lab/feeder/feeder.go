@@ -20,6 +20,7 @@ import (
 	"depotledger.example/depot/internal/lab/load"
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/seed"
+	"depotledger.example/depot/internal/replication/packing"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
@@ -61,6 +62,7 @@ type Feeder struct {
 	failed  chan error
 	models  models
 	terms   *annotator
+	books   *packing.Codebooks
 
 	mu    sync.Mutex
 	clock causal.Clock // covers what has been queued for the member, or heard from it
@@ -77,12 +79,13 @@ func Start(ctx context.Context, config Config) (*Feeder, error) {
 	f := &Feeder{
 		Config: config, clock: config.Seeded.Clock.Clone(), failed: make(chan error, len(config.Dirs)+1),
 		outlets: map[causal.MemberID]*peer{}, relays: load.NewHistogram(), terms: newAnnotator(config.Seeded.Clock),
+		books: packing.NewCodebooks(),
 	}
 	for i := range f.models {
 		f.models[i] = newModel(config.Catalog, config.Seeded, f.terms)
 	}
 	for i, dir := range f.Dirs {
-		p, err := dial(ctx, dir, f.Real)
+		p, err := dial(ctx, dir, f.Real, f.books)
 		if err != nil {
 			f.Close()
 			return nil, err
@@ -128,9 +131,9 @@ func (f *Feeder) read(p *peer) error {
 		if err != nil {
 			return err
 		}
-		for _, encoded := range batches {
+		for _, form := range batches {
 			b.Reset()
-			if err := b.Parse(encoded); err != nil {
+			if err := b.Parse(form.Plain); err != nil {
 				return err
 			} else if heads[b.First.Origin].Differs(b.Follows) {
 				return fmt.Errorf("the batch before %s came changed", b.First)
@@ -218,6 +221,9 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 					p.queueSummary(protocol.Message{}, summary)
 				}
 				err = errors.Join(err, p.conn.Flush())
+			}
+			if beats%4 == 0 {
+				f.books.Review(time.Now(), 1, len(f.peers))
 			}
 			f.mu.Lock()
 			summary = f.clock.Clone()

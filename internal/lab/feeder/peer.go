@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/frame"
+	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/replication/packing"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
@@ -32,7 +34,7 @@ type peer struct {
 	opened time.Time
 
 	// The sender's.
-	encoder frame.Encoder
+	encoder *packing.Encoder
 	frame   []byte
 	clocks  abridge.Abridger
 	told    causal.Clock
@@ -46,13 +48,13 @@ type peer struct {
 	status protocol.Status
 
 	// The receiver's. has is guarded by Feeder.mu.
-	decoder     frame.Decoder
+	decoder     *packing.Decoder
 	heardClocks abridge.Abridger
 	has         causal.Clock
 }
 
 // dial opens a link to the real member, as the member whose folder is dir.
-func dial(ctx context.Context, dir string, to roster.Member) (*peer, error) {
+func dial(ctx context.Context, dir string, to roster.Member, books *packing.Codebooks) (*peer, error) {
 	self, err := identity.Load(filepath.Join(dir, "identity"))
 	if err != nil {
 		return nil, err
@@ -66,7 +68,9 @@ func dial(ctx context.Context, dir string, to roster.Member) (*peer, error) {
 		conn.Close()
 		return nil, fmt.Errorf("link to %s: %w", to.Address, err)
 	}
-	return &peer{id: self.Self().ID, conn: conn, opened: time.Now()}, nil
+	p := &peer{id: self.Self().ID, conn: conn, opened: time.Now()}
+	p.encoder, p.decoder = packing.NewEncoder(books), packing.NewDecoder(books)
+	return p, nil
 }
 
 // meet asks for a link, and claims to have just the heads that the other end has.
@@ -146,7 +150,7 @@ func (p *peer) queueEdits() {
 		return
 	}
 	for p.sentAt = time.Now(); len(p.unsent) > 0 && !p.credit.Stalled(); p.frame = p.frame[:0] {
-		for ; len(p.unsent) > 0 && len(p.frame) < frameBytes; p.unsent = p.unsent[1:] {
+		for ; len(p.unsent) > 0 && len(p.frame) < frameBytes && !p.encoder.Lending(); p.unsent = p.unsent[1:] {
 			m := p.unsent[0]
 			if !p.credit.Allows(m.First.Origin) {
 				break
@@ -154,12 +158,12 @@ func (p *peer) queueEdits() {
 			if m.First.Origin.Member() == p.id { // the member acknowledges no second route
 				p.credit.Spend(m.First, m.Last().Counter, len(m.encoded)+protocol.BatchOverhead)
 			}
-			p.frame, p.unsent[0] = p.encoder.Append(p.frame, m.encoded), nil
+			p.frame, p.unsent[0] = p.encoder.Append(p.frame, packed.Batch{Plain: m.encoded}), nil
 		}
 		if len(p.frame) == 0 {
 			break
 		}
-		p.conn.Queue(wire.KindEdits, p.frame)
+		p.conn.Queue(wire.KindEdits, p.encoder.Pieces(slices.Clone(p.frame))...)
 	}
 	if owes := len(p.unsent) > 0; owes != p.owes {
 		p.owes = owes

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -73,7 +74,7 @@ func (s *spool) clock() causal.Clock {
 }
 
 // Spool takes batches if there is a spool, and counts their edits.
-func (r *Receiver) Spool(batches [][]byte) (edits int, taken bool) {
+func (r *Receiver) Spool(batches []packed.Batch) (edits int, taken bool) {
 	s := r.spool.Load()
 	if s == nil {
 		return 0, false
@@ -86,10 +87,11 @@ func (r *Receiver) Spool(batches [][]byte) (edits int, taken bool) {
 }
 
 // append counts the edits, and reports whether the spool can take more.
-func (s *spool) append(batches [][]byte) (all int, more bool) {
+func (s *spool) append(batches []packed.Batch) (all int, more bool) {
 	s.turn.Lock()
 	defer s.turn.Unlock()
-	for _, b := range batches {
+	for _, form := range batches {
+		b := form.Plain
 		first, edits, err := causal.BatchSpan(b)
 		if err != nil || s.ctx.Err() != nil || s.log.Size() > s.limit || s.log.Reserve(s.ctx, len(b)) != nil {
 			return all, false

@@ -12,7 +12,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/frame"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
 )
@@ -67,7 +67,7 @@ type Translator struct {
 	server server
 
 	// The reader's.
-	decoder   frame.Decoder
+	decoder   Decoder
 	decoderID uint64
 
 	mu      sync.Mutex
@@ -124,11 +124,11 @@ func (t *Translator) ParseMessage(payload []byte, clocks *abridge.Abridger) (pro
 }
 
 // Batches decodes a frame of the catch-up lane.
-func (t *Translator) Batches(payload []byte) ([][]byte, error) {
+func (t *Translator) Batches(payload []byte) ([]packed.Batch, error) {
 	r := codec.NewReader(payload)
 	id := r.Uint()
 	if id != t.decoderID {
-		t.decoder, t.decoderID = frame.Decoder{}, id
+		t.decoder, t.decoderID = Decoder{}, id
 	}
 	t.mu.Lock()
 	if t.asked != nil {

@@ -30,6 +30,9 @@ func (c *Core) Peers(yield func(Peer) bool) {
 	}
 }
 
+// Members returns how many there are, with this one.
+func (c *Core) Members() int { return c.members }
+
 // Neighbours returns the members that this one keeps links to.
 func (c *Core) Neighbours() []causal.MemberID { return c.dialer.neighbours }
 

@@ -11,7 +11,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/frame"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/storage/wal"
@@ -28,9 +28,18 @@ const (
 	readsMax = 4
 )
 
+// An Encoder makes a link's frames, as packing.Encoder does.
+type Encoder interface {
+	Append(frame []byte, b packed.Batch) []byte
+	// Lending reports whether the frame lacks some bytes, which Pieces puts in their places. No batch may then follow.
+	Lending() bool
+	Pieces(frame []byte) [][]byte
+}
+
 // Options is what a Lane works with.
 type Options struct {
 	Replica *replica.Replica
+	Encoder Encoder
 	Turn    *Turn
 	// Bandwidth is shared by replays, which also keep to the peer's pace. A cursor that begins among old edits is a
 	// replay until it has sent all that was there then, and the peer asks for no pace.
@@ -46,10 +55,9 @@ type Lane struct {
 	members   map[causal.MemberID]bool
 	selection *wal.Selection
 	// unsent have been read, and wait for the next frame or for a large batch's turn.
-	unsent  []wal.Entry
-	encoder frame.Encoder
-	short   []causal.Dot
-	passed  uint64
+	unsent []wal.Entry
+	short  []causal.Dot
+	passed uint64
 
 	orders protocol.Outbound // the latest, without its changes
 	credit protocol.Credit
@@ -102,8 +110,13 @@ func (l *Lane) Obey(out *protocol.Outbound) {
 		l.findShort(l.Replica.Clock(), causal.Cover{Clock: out.Survey, Retired: l.Replica.Origins()}.Last)
 	}
 	if out.Message.Summary != nil && !out.Paused { // which may tell of a state delta
-		l.findShort(l.Replica.ClockOf(func(m causal.MemberID) bool { return l.members[m] }), l.selection.Given)
+		l.findShort(l.clockOf(l.members), l.selection.Given)
 	}
+}
+
+func (l *Lane) clockOf(members map[causal.MemberID]bool) causal.Clock {
+	clock, _ := l.Replica.Received(slices.Collect(maps.Keys(members)))
+	return clock
 }
 
 // restart begins a new selection after a pause, since the old one would search all that has been logged meanwhile.
@@ -113,7 +126,7 @@ func (l *Lane) restart(changes map[causal.MemberID]causal.Clock) map[causal.Memb
 	for member := range l.members {
 		cursors[member] = causal.Clock{}
 	}
-	for origin := range l.Replica.ClockOf(func(m causal.MemberID) bool { return l.members[m] }) {
+	for origin := range l.clockOf(l.members) {
 		cursors[origin.Member()][origin] = l.selection.Given(origin)
 	}
 	for _, e := range slices.Backward(l.unsent) {
@@ -206,10 +219,7 @@ type Progress struct {
 // Passed returns the log position up to which the lane has none of this member's own edits left to send.
 func (l *Lane) Passed() uint64 { return l.passed }
 
-// Pieces returns the whole of the frame that Next has made.
-func (l *Lane) Pieces(frame []byte) [][]byte { return l.encoder.Pieces(frame) }
-
-// Next appends to frame the edits that can be sent now, apart from the values of a large batch. Pieces must follow.
+// Next appends to frame the edits that can be sent now, apart from any that it lends. Encoder.Pieces must follow.
 func (l *Lane) Next(frame []byte) (_ []byte, p Progress) {
 	if l.orders.Paused {
 		if l.passed = l.Replica.Log().Head(); len(l.short) > 0 {
@@ -224,7 +234,7 @@ func (l *Lane) Next(frame []byte) (_ []byte, p Progress) {
 	l.holdReplay()
 	p.More = true
 	for range readsMax {
-		if !p.More || p.AwaitsTurn || l.credit.Stalled() || len(frame) >= cut*3/4 || l.encoder.Lending() {
+		if !p.More || p.AwaitsTurn || l.credit.Stalled() || len(frame) >= cut*3/4 || l.Encoder.Lending() {
 			break
 		}
 		if len(l.unsent) == 0 {
@@ -270,14 +280,13 @@ func (l *Lane) cut() int {
 // encode moves unsent entries to the frame, and holds the origins that have used up their credit.
 func (l *Lane) encode(frame []byte, p *Progress) []byte {
 	n, replayed, bytes := 0, 0, len(frame)
-	for ; n < len(l.unsent) && !l.encoder.Lending(); n++ {
+	for ; n < len(l.unsent) && !l.Encoder.Lending(); n++ {
 		e := &l.unsent[n]
 		if p.AwaitsTurn = !l.Turn.take(len(e.Batch)); p.AwaitsTurn {
 			break
-		} else if len(e.Batch) >= largeBytes {
-			frame, bytes = l.encoder.Lend(frame, e.Batch), bytes-len(e.Batch) // since every link sends it at once
-		} else {
-			frame = l.encoder.Append(frame, e.Batch)
+		}
+		if frame = l.Encoder.Append(frame, packed.Batch{Plain: e.Batch, Bytes: e.Packed, Book: e.Book}); l.Encoder.Lending() {
+			bytes -= len(e.Batch)
 		}
 		origin, last := e.First.Origin, e.Last().Counter
 		l.credit.Spend(e.First, last, len(e.Batch)+protocol.BatchOverhead)

@@ -11,9 +11,10 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
-	"depotledger.example/depot/internal/frame"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replica/replicatest"
+	"depotledger.example/depot/internal/replication/packing"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/storage/vfs"
 )
@@ -26,7 +27,8 @@ func framesOfEdits(edits, perFrame int) (frames [][]byte, last causal.Edit) {
 		origin := causal.NewOrigin(causal.MemberID(2+i), random.Uint64())
 		batches[i] = causal.Batch{First: causal.Dot{Origin: origin}, Hash: causal.FirstLink(origin), Author: []byte("crew")}
 	}
-	var encoder frame.Encoder
+	books := packing.NewCodebooks()
+	encoder := packing.NewEncoder(books)
 	for i := range edits {
 		last = causal.Edit{Key: fmt.Sprintf("wagon/%08d/part/%04d", random.IntN(40_000_000), random.IntN(16))}
 		for range valueBytes {
@@ -40,7 +42,10 @@ func framesOfEdits(edits, perFrame int) (frames [][]byte, last causal.Edit) {
 		if b.Seal(); i%perFrame == 0 {
 			frames = append(frames, nil)
 		}
-		frames[len(frames)-1] = encoder.Append(frames[len(frames)-1], b.Append(nil))
+		if i%10_000 == 0 {
+			books.Review(time.Now(), 1, 1)
+		}
+		frames[len(frames)-1] = encoder.Append(frames[len(frames)-1], packed.Batch{Plain: b.Append(nil)})
 	}
 	return frames, last
 }
@@ -55,24 +60,27 @@ func BenchmarkRelay(b *testing.B) {
 	replicatest.Must(b, err)
 	defer r.Close()
 	var turns Turns
+	books := packing.NewCodebooks()
 	var lanes [links]*Lane
 	for i := range lanes {
 		members := map[causal.MemberID]causal.Clock{}
 		for m := 2 + i; m < 602; m += links {
 			members[causal.MemberID(m)] = causal.Clock{}
 		}
-		lanes[i] = NewLane(Options{Replica: r, Turn: turns.For(causal.MemberID(2 + i)), Read: new(atomic.Uint64)})
+		lanes[i] = NewLane(Options{
+			Replica: r, Encoder: packing.NewEncoder(books), Turn: turns.For(causal.MemberID(2 + i)), Read: new(atomic.Uint64),
+		})
 		lanes[i].Obey(&protocol.Outbound{Cursors: members, Limits: protocol.Limits{Room: 1 << 40}})
 	}
 	frames, last := framesOfEdits(b.N, perFrame)
-	var decoder frame.Decoder
+	decoder := packing.NewDecoder(books)
 	var out []byte
 	b.ReportAllocs()
 	b.ResetTimer()
 	for _, in := range frames {
 		batches, err := decoder.Batches(in)
 		if err == nil {
-			_, err = r.Deliver(b.Context(), batches)
+			_, err = r.DeliverPacked(b.Context(), batches)
 		}
 		if err != nil {
 			b.Fatal(err)

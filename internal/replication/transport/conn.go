@@ -30,7 +30,6 @@ type Conn struct {
 	wire   *wire
 	out    sharedWriter
 	in     *bufio.Reader
-	spare  []byte // empty memory for the next payload
 	queued []byte
 	// ahead goes before queued. It has the large payloads, which are not copied.
 	ahead [][]byte
@@ -112,17 +111,9 @@ func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if length > hugeBytes {
 		payload, err = c.readHuge(int(length))
 	} else if length > 0 {
-		payload, err = c.read(c.spare, int(length))
-		c.spare = nil
+		payload, err = c.read(nil, int(length))
 	}
 	return kind, payload, err
-}
-
-// Recycle takes back the last payload, of which the caller has kept nothing.
-func (c *Conn) Recycle(payload []byte) {
-	if cap(payload) <= bufferBytes/4 {
-		c.spare = payload[:0]
-	}
 }
 
 // read appends n bytes to a buffer, which grows only as they arrive.

@@ -13,7 +13,7 @@ import (
 	"depotledger.example/depot/internal/signal"
 
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/frame"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replication/transport"
 )
 
@@ -29,7 +29,7 @@ const (
 	KindRefusal
 	KindPing
 	KindMessage // a protocol.Message
-	KindEdits   // a frame of batches
+	KindEdits   // a frame of batches: see package packing
 	KindCatchUp // on link 3 only: a subscription's ID, and edits of its catch-up lane
 	KindSpool   // the same, for an endless subscription
 	KindEnd     // its ID, and whether it was refused
@@ -59,7 +59,7 @@ const (
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.
-const FrameBytesMax = frame.BytesMax
+const FrameBytesMax = packed.BytesMax
 
 // RecordsBytesMax is for the frames of a state delta or a repair, which the receiver has asked for. Those carry a record's header
 // whole, and concurrent edits can take that past any limit on a write. So it has room for whatever a member could hold.

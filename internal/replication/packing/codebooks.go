@@ -1,0 +1,145 @@
+package packing
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"depotledger.example/depot/internal/packed"
+)
+
+const (
+	// An edition's number counts renewals above extensionBits, and the extensions since the last below.
+	extensionBits = 16
+	editionMax    = 1 << 62
+	// renewEvery bounds how long a codebook in use lists what is no longer written, and how old its counters grow.
+	renewEvery = 10 * time.Minute
+	// A codebook is extended once that would have saved wasteFactor times what sending it costs, and wasteBytesMin.
+	wasteFactor, wasteBytesMin = 2, 1 << 10
+	// sampleBytes of batches are learnt from between two reviews.
+	sampleBytes = 128 << 10
+	// revisers is how many members revise in a round, on average, when all see the need.
+	revisers = 2
+	// recentMax is how many codebooks are remembered, so that links share one copy of each.
+	recentMax = 2 * slots
+)
+
+// An edition is a codebook with its number, which is zero unless its sender packs with it.
+type edition struct {
+	*packed.Codebook
+	number uint64
+}
+
+func (e edition) follows(other edition) bool {
+	return e.number > 0 && cmp.Or(cmp.Compare(e.number, other.number), cmp.Compare(e.ID(), other.ID())) > 0
+}
+
+// Codebooks chooses the codebook with which a member packs. Each member learns from a sample of the batches that it
+// handles, and any may make the next edition. Editions spread with the batches that use them, and the highest wins.
+// So connected members soon agree, with no leader and nothing stored. It is safe for concurrent use.
+type Codebooks struct {
+	current atomic.Pointer[edition]
+
+	mu        sync.Mutex
+	recent    []*packed.Codebook
+	learner   *packed.Packer // has the current codebook
+	renewedAt time.Time      // zero until the first review since
+	// One in stride of the bytes is learnt from. Since the last review that has been sampled bytes, which stand for seen.
+	stride, sampled, seen int
+	learnt                []byte // only memory to pack in
+}
+
+// NewCodebooks returns those of a member that has just started.
+func NewCodebooks() *Codebooks {
+	c := &Codebooks{learner: packed.NewPacker(empty), stride: 1}
+	c.current.Store(&edition{Codebook: empty})
+	return c
+}
+
+// editionOf returns the number to send with a codebook.
+func (c *Codebooks) editionOf(book *packed.Codebook) uint64 {
+	if current := c.current.Load(); current.ID() == book.ID() {
+		return current.number
+	}
+	return 0
+}
+
+// hear takes in a peer's codebook, and returns the copy that all links share.
+func (c *Codebooks) hear(e edition) *packed.Codebook {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e.Codebook = c.share(e.Codebook)
+	if current := c.current.Load(); e.follows(*current) {
+		renewed := e.number>>extensionBits > current.number>>extensionBits
+		if c.learner.Adopt(e.Codebook, !renewed); renewed {
+			c.renewedAt = time.Time{}
+		}
+		c.current.Store(&e)
+	}
+	return e.Codebook
+}
+
+// share needs mu.
+func (c *Codebooks) share(book *packed.Codebook) *packed.Codebook {
+	if i := slices.IndexFunc(c.recent, func(b *packed.Codebook) bool { return b.ID() == book.ID() }); i >= 0 {
+		return c.recent[i]
+	} else if book.Empty() {
+		return empty
+	}
+	c.recent = append(slices.Delete(c.recent, 0, max(0, len(c.recent)+1-recentMax)), book)
+	return book
+}
+
+// Review is called once a round, with the numbers of members and of this one's links. It may make the next edition.
+func (c *Codebooks) Review(now time.Time, members, links int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.renewedAt.IsZero() {
+		c.renewedAt = now
+	}
+	current, wasted, used := c.current.Load(), c.learner.Wasted()*c.stride, c.seen > 0
+	c.stride, c.sampled, c.seen = max(1, c.seen/sampleBytes), 0, 0
+	if !used || rand.IntN(max(members, 1)) >= revisers || current.number >= editionMax-1<<extensionBits {
+		return
+	}
+	number := current.number + 1
+	switch {
+	case now.Sub(c.renewedAt) >= renewEvery:
+		c.learner.Renew()
+		c.renewedAt, number = now, (current.number>>extensionBits+1)<<extensionBits
+	case wasted > wasteFactor*links*current.Size()+wasteBytesMin:
+		c.learner.Extend()
+	default:
+		return
+	}
+	c.current.Store(&edition{c.share(c.learner.Codebook()), number})
+}
+
+// learn returns how many bytes of batches to pass over before the next.
+func (c *Codebooks) learn(plain []byte) (skip int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if learnt, _, _ := c.learner.Pack(c.learnt[:0], plain); cap(learnt) <= sampleBytes { // a bad batch teaches nothing
+		c.learnt = learnt
+	}
+	c.seen += c.stride * len(plain)
+	if c.sampled += len(plain); c.sampled > 2*sampleBytes && c.stride < 1<<10 { // a burst cannot wait for the review
+		c.stride, c.sampled = 2*c.stride, sampleBytes
+	}
+	return (c.stride - 1) * len(plain)
+}
+
+// A sampler shows some of one goroutine's batches to the Codebooks.
+type sampler struct {
+	codebooks *Codebooks
+	skip      int
+}
+
+func (s *sampler) sample(plain []byte) {
+	if s.skip -= len(plain); s.skip < 0 {
+		s.skip = s.codebooks.learn(plain)
+	}
+}

@@ -1,0 +1,137 @@
+package packing
+
+import (
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/packed"
+)
+
+const (
+	// A batch of plainBytesMin is sent plain if its edits have plainEditBytesMin each. Packing would save little of
+	// it, and every link would hold a copy.
+	plainBytesMin, plainEditBytesMin = 128 << 10, 1 << 10
+	// A codebook is sent once repayFactor times its size has been sent without it. So codebooks take at most a third
+	// of a link, however many there are, and a link that carries little is spared them.
+	repayFactor = 2
+	// wantsMax bounds the codebooks for which that is counted.
+	wantsMax = 16
+)
+
+// An Encoder makes one link's frames.
+type Encoder struct {
+	past
+	sampler
+	// packer is for batches whose codebook the link lacks. It has the latest of this member's that the link holds.
+	packer *packed.Packer
+	// wanted counts the bytes that have been sent for want of each codebook, by its ID.
+	wanted map[uint64]int
+	batch  []byte // the one in hand
+	loan   []byte
+}
+
+// NewEncoder returns one for a new link.
+func NewEncoder(books *Codebooks) *Encoder {
+	return &Encoder{sampler: sampler{codebooks: books}, wanted: map[uint64]int{}}
+}
+
+// Append appends to a frame a batch that has been parsed once, as those in a log have.
+func (e *Encoder) Append(frame []byte, b packed.Batch) []byte {
+	r := codec.NewReader(b.Plain)
+	origin, _, follows := causal.ReadDot(r).Origin, r.Uint(), causal.ReadHash(r)
+	if len(b.Plain) >= plainBytesMin {
+		if _, edits, _ := causal.BatchSpan(b.Plain); len(b.Plain) >= edits*plainEditBytesMin {
+			e.loan = b.Plain
+			return codec.AppendUint(frame, len(b.Plain)<<itemBits|itemPlain)
+		}
+	}
+	copied := b.Book != nil && b.Book == e.books[e.inUse]
+	if !copied && b.Book != nil && !b.Book.Empty() {
+		frame, copied = e.use(frame, b.Book, len(b.Bytes))
+	}
+	if !copied {
+		frame, b.Bytes = e.pack(frame, b.Plain)
+	}
+	last := e.lastHash(origin)
+	if follows == *last {
+		frame = codec.AppendUint(frame, len(b.Bytes)<<1)
+	} else {
+		frame = follows.Append(codec.AppendUint(frame, len(b.Bytes)<<itemBits|itemLinked))
+	}
+	if *last = b.Hash; b.Hash == 0 {
+		*last = causal.HashOf(b.Plain)
+	}
+	return append(frame, b.Bytes...)
+}
+
+// use puts a codebook in use if the link holds it, or if it has been wanted for enough bytes to be sent.
+func (e *Encoder) use(frame []byte, book *packed.Codebook, bytes int) (_ []byte, inUse bool) {
+	if slot := e.slotOf(book); slot > 0 {
+		return e.useSlot(frame, slot), true
+	}
+	if len(e.wanted) >= wantsMax {
+		clear(e.wanted)
+	}
+	if e.wanted[book.ID()] += bytes; e.wanted[book.ID()] < repayFactor*book.Size() {
+		return frame, false
+	}
+	delete(e.wanted, book.ID())
+	e.addBook(book)
+	frame = codec.AppendUint(frame, book.Size()<<itemBits|itemCodebook)
+	return book.Append(codec.AppendUint(frame, e.codebooks.editionOf(book))), true
+}
+
+// slotOf returns zero if the link does not hold a codebook.
+func (e *Encoder) slotOf(book *packed.Codebook) int {
+	for slot, held := range e.books {
+		if held != nil && held.ID() == book.ID() {
+			return slot
+		}
+	}
+	return 0
+}
+
+func (e *Encoder) useSlot(frame []byte, slot int) []byte {
+	if slot == e.inUse {
+		return frame
+	}
+	e.inUse = slot
+	return codec.AppendUint(frame, slot<<itemBits|itemSlot)
+}
+
+// pack packs a batch with this member's codebook, or with an earlier one while the link lacks that.
+func (e *Encoder) pack(frame, plain []byte) (_, batch []byte) {
+	const keptBytesMax = 64 << 10
+	e.sample(plain)
+	book, inUse := e.codebooks.current.Load().Codebook, false
+	if book != empty {
+		frame, inUse = e.use(frame, book, len(plain)/2)
+	}
+	if !inUse {
+		slot := e.newest
+		if e.packer != nil && e.slotOf(e.packer.Codebook()) > 0 {
+			slot = e.slotOf(e.packer.Codebook())
+		}
+		frame, book = e.useSlot(frame, slot), e.book(slot)
+	}
+	if e.packer == nil || e.packer.Codebook().ID() != book.ID() {
+		e.packer = packed.NewFixedPacker(book)
+	}
+	batch, _, err := e.packer.Pack(e.batch[:0], plain)
+	if err != nil {
+		panic("send a batch that was never parsed: " + err.Error())
+	}
+	if cap(batch) <= keptBytesMax {
+		e.batch = batch
+	}
+	return frame, batch
+}
+
+// Lending reports whether the frame lacks the bytes of its last batch, so that no other may follow.
+func (e *Encoder) Lending() bool { return e.loan != nil }
+
+// Pieces ends a frame, and returns it with any batch that was lent.
+func (e *Encoder) Pieces(frame []byte) [][]byte {
+	loan := e.loan
+	e.loan = nil
+	return [][]byte{frame, loan}
+}
