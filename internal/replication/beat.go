@@ -18,6 +18,7 @@ type beat struct {
 	cycle         atomic.Int64 // nanoseconds in some whole lingers, which beats divide evenly; zero while frames are read as they come
 	frames, edits atomic.Int64 // since the last review
 	reviewed      time.Time
+	alarms
 }
 
 // count is told of each live frame.
@@ -55,4 +56,18 @@ func (b *beat) next(now time.Time) time.Time {
 	}
 	gone, every := now.Sub(b.began)%cycle, beatOf(cycle)
 	return now.Add(min(every-gone%every, cycle-gone))
+}
+
+// forReader returns a channel that is closed at the next beat, or nil if there is none.
+func (b *beat) forReader(now time.Time) <-chan struct{} {
+	if next := b.next(now); !next.IsZero() {
+		return b.alarmAt(next).readers
+	}
+	return nil
+}
+
+// forWriter returns a channel that is closed when a linger next ends. All links' lingers end together, so that the
+// process wakes once for all.
+func (b *beat) forWriter(now time.Time, linger time.Duration) <-chan struct{} {
+	return b.alarmAt(now.Add(linger - now.Sub(b.began)%linger)).writers
 }

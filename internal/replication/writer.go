@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"depotledger.example/depot/internal/budget"
@@ -14,7 +13,6 @@ import (
 	"depotledger.example/depot/internal/replication/stream"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
-	"depotledger.example/depot/internal/signal"
 )
 
 // turnLooks is how often in a round a link with a large batch looks whether it has its turn.
@@ -66,9 +64,16 @@ func (l *link) write(ctx context.Context) error {
 			continue
 		}
 		w.pace = nil
-		var lingersUntil time.Time
-		if now := time.Now(); busy { // all links' lingers end together, so that the process wakes once for all
-			lingersUntil = now.Add(w.linger - now.Sub(l.g.began)%w.linger)
+		if busy {
+			select {
+			case <-l.g.beat.forWriter(time.Now(), w.linger):
+			case <-ctx.Done():
+			}
+			select {
+			case <-appended: // as on a busy member it nearly always has been
+				continue
+			default:
+			}
 		}
 		if !progress.AwaitsSync {
 			synced = nil
@@ -89,10 +94,6 @@ func (l *link) write(ctx context.Context) error {
 			case <-timer.C:
 			case <-ctx.Done():
 			}
-		}
-		if busy { // only now, so that a linger in which nothing comes costs no wake-up
-			signal.Sleep(ctx, time.Until(lingersUntil))
-			runtime.Gosched() // for the readers that the same beat has woken
 		}
 	}
 	return nil

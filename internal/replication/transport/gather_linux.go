@@ -1,6 +1,10 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 const canGather = true
 
@@ -10,7 +14,11 @@ func wakeFor(fd uintptr, bytes int) {
 }
 
 // readNow reads however few bytes have come. waits says that the socket is sound, and has none.
+// The call never sleeps, so Go need not be told of it, which would wake Go's monitor.
 func readNow(fd uintptr, p []byte) (n int, waits bool) {
-	n, err := unix.Read(int(fd), p)
-	return max(n, 0), err == unix.EAGAIN
+	got, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno == unix.EAGAIN
+	}
+	return int(got), false
 }

@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// gatheringPair returns a connection over a real socket that is read at the times that next gives, and its other end.
-func gatheringPair(t *testing.T, timeout time.Duration, next func(time.Time) time.Time) (near, far *Conn) {
+// gatheringPair returns a connection over a real socket that is read each millisecond, and its other end.
+func gatheringPair(t *testing.T, timeout time.Duration) (near, far *Conn) {
 	ln, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -26,7 +26,11 @@ func gatheringPair(t *testing.T, timeout time.Duration, next func(time.Time) tim
 		return newConn(1, w, new(room), w)
 	}
 	near, far = wrap(net.Dial("tcp", ln.Addr().String())), wrap(ln.Accept())
-	near.Gather(next)
+	near.Gather(func(time.Time) <-chan struct{} {
+		due := make(chan struct{})
+		time.AfterFunc(time.Millisecond, func() { close(due) })
+		return due
+	})
 	return near, far
 }
 
@@ -46,7 +50,7 @@ func exchange(t *testing.T, near, far *Conn, size int) {
 }
 
 func TestAConnectionThatIsReadOnABeatGetsEveryFrameAndItsEnd(t *testing.T) {
-	near, far := gatheringPair(t, time.Minute, func(now time.Time) time.Time { return now.Add(time.Millisecond) })
+	near, far := gatheringPair(t, time.Minute)
 	for _, size := range []int{0, 1, headerBytes - 3, gatherBytes - 1, 10 * gatherBytes} {
 		exchange(t, near, far, size)
 	}
@@ -57,7 +61,7 @@ func TestAConnectionThatIsReadOnABeatGetsEveryFrameAndItsEnd(t *testing.T) {
 }
 
 func TestAConnectionThatFallsSilentLeavesTheBeatAndTimesOut(t *testing.T) {
-	near, far := gatheringPair(t, time.Minute, func(now time.Time) time.Time { return now.Add(time.Millisecond) })
+	near, far := gatheringPair(t, time.Minute)
 	exchange(t, near, far, 1)
 	near.wire.timeout = time.Millisecond
 	if _, _, err := near.Receive(1); !errors.Is(err, os.ErrDeadlineExceeded) || near.wire.gatherer.on {

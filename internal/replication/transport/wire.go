@@ -87,11 +87,12 @@ type wire struct {
 	// hurriesFirstByte gives that a packet of its own, since a caller that has sent nothing is not waited for, and a full packet can take longer.
 	hurriesFirstByte bool
 
-	secured    atomic.Bool
-	uplink     *uplink
-	wrote      atomic.Int64 // after opened
-	window     window
-	congestion congestion
+	secured     atomic.Bool
+	uplink      *uplink
+	wrote       atomic.Int64 // after opened
+	writesUntil atomic.Int64 // likewise
+	window      window
+	congestion  congestion
 	// stuckSince is set while a write waits for its window. It is when bytes were last acknowledged, or a read last waited beside it.
 	stuckSince atomic.Pointer[time.Time]
 }
@@ -132,7 +133,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 // read waits for a timeout, and on a line that may be slow for as long as that bears, unless a knock or a later handshake overtakes it.
 func (w *wire) read(p []byte, began time.Time) (int, error) {
 	if w.gatherer != nil {
-		if n := w.gather(p, began); n > 0 {
+		if n := w.gatherer.gather(p, began); n > 0 {
 			return n, nil
 		}
 	}
@@ -165,8 +166,13 @@ func (w *wire) read(p []byte, began time.Time) (int, error) {
 	return w.Conn.Read(p)
 }
 
+// extendWrite moves the deadline in steps of an eighth of a timeout, since each move costs as much as a short write.
 func (w *wire) extendWrite(now time.Time) {
-	_ = w.SetWriteDeadline(now.Add(writePatience * w.patience.bears(w.timeout)))
+	step := max(w.timeout/8, 1)
+	until := (now.Sub(w.opened) + writePatience*w.patience.bears(w.timeout)).Truncate(step) + step
+	if w.writesUntil.Swap(int64(until)) != int64(until) {
+		_ = w.SetWriteDeadline(w.opened.Add(until))
+	}
 }
 
 func (w *wire) patient() bool { return w.crawling.Load() && w.strain.felt() }
