@@ -43,12 +43,17 @@ func (c *Core) HearLateness(peer causal.MemberID, late Lateness) {
 func (c *Core) Lateness() (late Lateness) {
 	overdue := c.arrears.overdue() // edits may wait though the messages that tell of them do not
 	anyLate := overdue >= c.Round
+	// A summary is sent each round. One that is stuck behind a long frame has yet to show its delay.
+	dueAt := func(l *link) time.Time { return l.heardAt.Add(c.heartbeat(Status{})) }
 	for _, l := range c.links {
-		anyLate = anyLate || l.delay.latest >= c.Round || l.lateness != Lateness{} || l.bringsNews()
+		late := l.delay.latest >= c.Round || c.now.Sub(dueAt(l)) >= c.Round
+		anyLate = anyLate || late || l.lateness != Lateness{} || l.bringsNews()
 	}
 	heardAt := func(l *link) time.Time {
 		if l.bringsNews() && !c.deliveredAt.IsZero() { // a new link says nothing of how late the one before it was
 			return c.deliveredAt
+		} else if !l.heardAt.IsZero() && dueAt(l).Before(c.now) {
+			return dueAt(l)
 		}
 		return c.now
 	}
