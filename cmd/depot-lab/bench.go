@@ -29,6 +29,7 @@ type benchCmd struct {
 	Split   bench.Split      `kong:"cmd,help='600 members in two halves until the logs have rolled, then healed under load.',set='members=600',set='records=20000',set='rate=1000',set='duration=90s',set='sample=20',set='memory=32MiB',set='log_limit=2MiB'"`
 	Kill    bench.Kill       `kong:"cmd,name='split-kill',help='A tenth of 600 members killed under load.',set='members=600',set='records=20000',set='rate=1000',set='duration=50s',set='sample=20',set='memory=32MiB'"`
 	Thin    bench.Thin       `kong:"cmd,help='One member on a thin line: how its own edits get out, and what it says.',set='members=9',set='records=20000',set='rate=100',set='duration=60s'"`
+	Starved bench.Starved    `kong:"cmd,help='The others, beside a relay that has a tenth of a core.',set='members=16',set='records=20000',set='rate=2000',set='duration=60s',set='sample=100',set='memory=64MiB'"`
 	Edges   bench.Edges      `kong:"cmd,help='One member as the parent of edges, the first of them on 2 Mbit/s.',set='members=2',set='records=3200000',set='rate=2000',set='duration=10m',set='sample=30'"`
 	Crowd   bench.Crowd      `kong:"cmd,name='edge-crowd',help='A cluster with 1,000 edges that write, against one with none.',set='members=8',set='records=20000',set='rate=200',set='duration=30s',set='sample=20'"`
 	Opening bench.Opening    `kong:"cmd,help='A new member starts while another is cut off.',set='members=5',set='records=20000',set='rate=100',set='duration=30s'"`

@@ -94,6 +94,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 		"split --after 8s" + small:                     "back_to_current_max live_after rounds_beyond_transfer identical_after_the_load",
 		"split --after 8s" + quietFirstHalf + small:    "back_to_current_max",
 		"thin --flap 500ms" + small:                    "own_edits_everywhere_max lag_reported",
+		"starved" + small:                              "others_p99_over_usual",
 		"opening" + small:                              "new_member_answers_after",
 		"split-kill" + small:                           "survivors_p99_worst_round normal_again_after",
 		"hollin" + small + " --duration 8s --quiet 3s": "members_away_mean back_to_current_max",
