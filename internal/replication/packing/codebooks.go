@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/packed"
 )
 
@@ -25,6 +26,10 @@ const (
 	revisers = 2
 	// recentMax is how many codebooks are remembered, so that links share one copy of each.
 	recentMax = 2 * slots
+	// Of the batches that this member packs, it keeps up to keptMax and keptBytesMax until the next review.
+	keptMax, keptBytesMax = 256, 4 << 20
+	// A batch of bulkBytes is part of a bulk load, whose keys no other member is likely to be learning.
+	bulkBytes = 16 << 10
 )
 
 // An edition is a codebook with its number, which is zero unless its sender packs with it.
@@ -50,11 +55,15 @@ type Codebooks struct {
 	// One in stride of the bytes is learnt from. Since the last review that has been sampled bytes, which stand for seen.
 	stride, sampled, seen int
 	learnt                []byte // only memory to pack in
+	links                 int    // at the last review
+	// kept has the latest batches that this member has packed, by the address of their plain bytes.
+	kept      map[*byte]packed.Batch
+	keptBytes int
 }
 
 // NewCodebooks returns those of a member that has just started.
 func NewCodebooks() *Codebooks {
-	c := &Codebooks{learner: packed.NewPacker(empty), stride: 1}
+	c := &Codebooks{learner: packed.NewPacker(empty), stride: 1, kept: map[*byte]packed.Batch{}}
 	c.current.Store(&edition{Codebook: empty})
 	return c
 }
@@ -100,22 +109,60 @@ func (c *Codebooks) Review(now time.Time, members, links int) {
 	if c.renewedAt.IsZero() {
 		c.renewedAt = now
 	}
-	current, wasted, used := c.current.Load(), c.learner.Wasted()*c.stride, c.seen > 0
-	c.stride, c.sampled, c.seen = max(1, c.seen/sampleBytes), 0, 0
-	if !used || rand.IntN(max(members, 1)) >= revisers || current.number >= editionMax-1<<extensionBits {
-		return
-	}
-	number := current.number + 1
+	wasteful, used := c.wasteful(), c.seen > 0
+	c.stride, c.sampled, c.seen, c.links = max(1, c.seen/sampleBytes), 0, 0, links
+	c.forgetKept()
 	switch {
+	case !used || rand.IntN(max(members, 1)) >= revisers:
 	case now.Sub(c.renewedAt) >= renewEvery:
 		c.learner.Renew()
-		c.renewedAt, number = now, (current.number>>extensionBits+1)<<extensionBits
-	case wasted > wasteFactor*links*current.Size()+wasteBytesMin:
-		c.learner.Extend()
-	default:
-		return
+		c.renewedAt = now
+		c.publish((c.current.Load().number>>extensionBits + 1) << extensionBits)
+	case wasteful:
+		c.extend()
 	}
-	c.current.Store(&edition{c.share(c.learner.Codebook()), number})
+}
+
+// wasteful reports whether an extension would have repaid its cost. It needs mu, as do the next three.
+func (c *Codebooks) wasteful() bool {
+	return c.learner.Wasted()*c.stride > wasteFactor*c.links*c.current.Load().Size()+wasteBytesMin
+}
+
+func (c *Codebooks) extend() {
+	c.learner.Extend()
+	c.publish(c.current.Load().number + 1)
+}
+
+// publish makes the learner's codebook the current one.
+func (c *Codebooks) publish(number uint64) {
+	c.current.Store(&edition{c.share(c.learner.Codebook()), min(number, editionMax)})
+}
+
+func (c *Codebooks) forgetKept() {
+	clear(c.kept)
+	c.keptBytes = 0
+}
+
+// pack packs a batch with the current codebook, and learns from it. All links send a member's own batch at about the
+// same time, so they share one packing.
+func (c *Codebooks) pack(plain []byte) packed.Batch {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if b := c.kept[&plain[0]]; len(b.Plain) == len(plain) {
+		return b
+	}
+	b := packed.Batch{Plain: plain, Bytes: mustPack(c.learner, plain), Hash: causal.HashOf(plain)}
+	if len(plain) >= bulkBytes && c.wasteful() {
+		c.extend()
+		b.Bytes = mustPack(c.learner, plain)
+	}
+	c.seen++ // so that a member which only sends renews its codebook too
+	if len(c.kept) >= keptMax || c.keptBytes >= keptBytesMax {
+		c.forgetKept()
+	}
+	b.Book = c.current.Load().Codebook
+	c.kept[&plain[0]], c.keptBytes = b, c.keptBytes+b.Size()
+	return b
 }
 
 // learn returns how many bytes of batches to pass over before the next.
@@ -130,16 +177,4 @@ func (c *Codebooks) learn(plain []byte) (skip int) {
 		c.stride, c.sampled = 2*c.stride, sampleBytes
 	}
 	return (c.stride - 1) * len(plain)
-}
-
-// A sampler shows some of one goroutine's batches to the Codebooks.
-type sampler struct {
-	codebooks *Codebooks
-	skip      int
-}
-
-func (s *sampler) sample(plain []byte) {
-	if s.skip -= len(plain); s.skip < 0 {
-		s.skip = s.codebooks.learn(plain)
-	}
 }

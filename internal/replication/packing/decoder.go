@@ -14,13 +14,14 @@ const reusedBytesMax = 128 << 10
 // A Decoder reads one link's frames.
 type Decoder struct {
 	past
-	sampler
-	plain   []byte // of the frame's packed batches
-	batches []packed.Batch
+	codebooks *Codebooks
+	skip      int    // bytes, before the next batch that those learn from
+	plain     []byte // of the frame's packed batches
+	batches   []packed.Batch
 }
 
 // NewDecoder returns one for a new link.
-func NewDecoder(books *Codebooks) *Decoder { return &Decoder{sampler: sampler{codebooks: books}} }
+func NewDecoder(books *Codebooks) *Decoder { return &Decoder{codebooks: books} }
 
 // Batches returns a frame's batches, which share its memory. The caller may keep their bytes, and the slice until the
 // next call. It must parse them, since the decoder checks only the packing.
@@ -52,7 +53,9 @@ func (d *Decoder) Batches(frame []byte) ([]packed.Batch, error) {
 	for i := range batches {
 		if b := &batches[i]; b.Book != nil {
 			b.Plain, plain = slices.Clip(plain[:len(b.Plain)]), plain[len(b.Plain):]
-			d.sample(b.Plain)
+			if d.skip -= len(b.Plain); d.skip < 0 {
+				d.skip = d.codebooks.learn(b.Plain)
+			}
 		}
 	}
 	return batches, nil

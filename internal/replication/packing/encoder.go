@@ -20,18 +20,17 @@ const (
 // An Encoder makes one link's frames.
 type Encoder struct {
 	past
-	sampler
-	// packer is for batches whose codebook the link lacks. It has the latest of this member's that the link holds.
+	codebooks *Codebooks
+	// packer has one of the link's codebooks, for as long as the link lacks this member's.
 	packer *packed.Packer
 	// wanted counts the bytes that have been sent for want of each codebook, by its ID.
 	wanted map[uint64]int
-	batch  []byte // the one in hand
 	loan   []byte
 }
 
 // NewEncoder returns one for a new link.
 func NewEncoder(books *Codebooks) *Encoder {
-	return &Encoder{sampler: sampler{codebooks: books}, wanted: map[uint64]int{}}
+	return &Encoder{codebooks: books, wanted: map[uint64]int{}}
 }
 
 // Append appends to a frame a batch that has been parsed once, as those in a log have.
@@ -49,7 +48,11 @@ func (e *Encoder) Append(frame []byte, b packed.Batch) []byte {
 		frame, copied = e.use(frame, b.Book, len(b.Bytes))
 	}
 	if !copied {
-		frame, b.Bytes = e.pack(frame, b.Plain)
+		b = e.codebooks.pack(b.Plain)
+		frame, copied = e.use(frame, b.Book, len(b.Bytes))
+	}
+	if !copied {
+		frame, b.Bytes = e.packAgain(frame, b.Plain)
 	}
 	last := e.lastHash(origin)
 	if follows == *last {
@@ -65,7 +68,7 @@ func (e *Encoder) Append(frame []byte, b packed.Batch) []byte {
 
 // use puts a codebook in use if the link holds it, or if it has been wanted for enough bytes to be sent.
 func (e *Encoder) use(frame []byte, book *packed.Codebook, bytes int) (_ []byte, inUse bool) {
-	if slot := e.slotOf(book); slot > 0 {
+	if slot := e.slotOf(book); slot > 0 || book.Empty() {
 		return e.useSlot(frame, slot), true
 	}
 	if len(e.wanted) >= wantsMax {
@@ -75,6 +78,7 @@ func (e *Encoder) use(frame []byte, book *packed.Codebook, bytes int) (_ []byte,
 		return frame, false
 	}
 	delete(e.wanted, book.ID())
+	e.packer = nil
 	e.addBook(book)
 	frame = codec.AppendUint(frame, book.Size()<<itemBits|itemCodebook)
 	return book.Append(codec.AppendUint(frame, e.codebooks.editionOf(book))), true
@@ -98,32 +102,20 @@ func (e *Encoder) useSlot(frame []byte, slot int) []byte {
 	return codec.AppendUint(frame, slot<<itemBits|itemSlot)
 }
 
-// pack packs a batch with this member's codebook, or with an earlier one while the link lacks that.
-func (e *Encoder) pack(frame, plain []byte) (_, batch []byte) {
-	const keptBytesMax = 64 << 10
-	e.sample(plain)
-	book, inUse := e.codebooks.current.Load().Codebook, false
-	if book != empty {
-		frame, inUse = e.use(frame, book, len(plain)/2)
-	}
-	if !inUse {
-		slot := e.newest
-		if e.packer != nil && e.slotOf(e.packer.Codebook()) > 0 {
-			slot = e.slotOf(e.packer.Codebook())
-		}
-		frame, book = e.useSlot(frame, slot), e.book(slot)
-	}
-	if e.packer == nil || e.packer.Codebook().ID() != book.ID() {
+// packAgain packs a batch with the link's newest codebook.
+func (e *Encoder) packAgain(frame, plain []byte) (_, batch []byte) {
+	if book := e.book(e.newest); e.packer == nil || e.packer.Codebook() != book {
 		e.packer = packed.NewFixedPacker(book)
 	}
-	batch, _, err := e.packer.Pack(e.batch[:0], plain)
+	return e.useSlot(frame, e.newest), mustPack(e.packer, plain)
+}
+
+func mustPack(p *packed.Packer, plain []byte) []byte {
+	batch, _, err := p.Pack(make([]byte, 0, len(plain)/2), plain)
 	if err != nil {
 		panic("send a batch that was never parsed: " + err.Error())
 	}
-	if cap(batch) <= keptBytesMax {
-		e.batch = batch
-	}
-	return frame, batch
+	return batch
 }
 
 // Lending reports whether the frame lacks the bytes of its last batch, so that no other may follow.

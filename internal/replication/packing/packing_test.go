@@ -188,6 +188,21 @@ func TestCodebooksTakeAtMostAThirdOfALinkHoweverManyThereAre(t *testing.T) {
 	}
 }
 
+func TestABulkLoadIsPackedOnceForAllLinksAndItsKeysAreListedAtOnce(t *testing.T) {
+	b, books := causal.Batch{First: causal.Dot{Origin: causal.NewOrigin(1, 1), Counter: 1}}, NewCodebooks()
+	for i := range 1000 {
+		b.Edits = append(b.Edits, causal.Edit{Key: fmt.Sprintf("wagon/%06d/brakes", i)})
+	}
+	plain := b.Append(nil)
+	l := newLink(books, NewCodebooks())
+	if l.carry(t, []packed.Batch{{Plain: plain}}); l.bytes > len(plain)/3 {
+		t.Errorf("%d bytes took %d", len(plain), l.bytes)
+	}
+	if first, second := books.pack(plain), books.pack(plain); &first.Bytes[0] != &second.Bytes[0] {
+		t.Error("it was packed twice")
+	}
+}
+
 func FuzzDecoder(f *testing.F) {
 	books, w := NewCodebooks(), newWriter(3)
 	for range 3 {

@@ -17,7 +17,6 @@
 package protocol
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -61,7 +60,8 @@ type Core struct {
 	rand  *rand.Rand
 	ready Ready
 
-	links   []*link // in order of peer
+	links   []*link           // in order of peer
+	peers   []causal.MemberID // of those links, apart, since every frame is looked up here
 	members int
 	routes  *Routes
 	status  Status // as the links are told it
@@ -236,9 +236,7 @@ func (c *Core) setMembers(ids Members) {
 	}
 }
 
-func (c *Core) find(peer causal.MemberID) (int, bool) {
-	return slices.BinarySearchFunc(c.links, peer, func(l *link, peer causal.MemberID) int { return cmp.Compare(l.peer, peer) })
-}
+func (c *Core) find(peer causal.MemberID) (int, bool) { return slices.BinarySearch(c.peers, peer) }
 
 // link returns nil if there is none.
 func (c *Core) link(peer causal.MemberID) *link {

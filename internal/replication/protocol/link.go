@@ -104,7 +104,7 @@ func (c *Core) linkUp(e LinkUp) {
 		leaving: map[causal.MemberID]bool{}, short: causal.Clock{},
 	}
 	i, _ := c.find(e.Peer)
-	c.links = slices.Insert(c.links, i, l)
+	c.links, c.peers = slices.Insert(c.links, i, l), slices.Insert(c.peers, i, e.Peer)
 	c.priceLink(l)
 	c.owe(l, joined(c.round.clock.Dots(), e.Clock.Dots()), joined(c.round.watermark.Dots(), c.Replica.Watermark().Dots()))
 	for member := range c.routes.Reachable {
@@ -115,7 +115,7 @@ func (c *Core) linkUp(e LinkUp) {
 func (c *Core) linkDown(peer causal.MemberID) {
 	if i, found := c.find(peer); found {
 		l := c.links[i]
-		c.links = slices.Delete(c.links, i, i+1)
+		c.links, c.peers = slices.Delete(c.links, i, i+1), slices.Delete(c.peers, i, i+1)
 		for member := range l.subscribed { // some may have been about to leave
 			c.routeChanged(member)
 		}

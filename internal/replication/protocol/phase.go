@@ -46,7 +46,7 @@ func (c *Core) Refused() bool { return c.nodeState.Refused }
 // pauses reports whether a peer is sent no edits: it cannot deliver them, or has expired (R11). A spool is part of a
 // state delta, which is always allowed.
 func (c *Core) pauses(l *link) bool {
-	return !l.status.Spooling && (l.status.Phase != Live || c.Tracker.View(l.peer).Expired)
+	return !l.status.Spooling && (l.status.Phase != Live || c.Tracker.HasExpired(l.peer))
 }
 
 // refuse notes that this member needs a full resync, and must then cover a watermark.

@@ -88,6 +88,12 @@ func (t *Tracker) Stalled(age time.Duration) bool { return age > t.patience() }
 // Retention returns the retention that is in force.
 func (t *Tracker) Retention() time.Duration { return t.retention }
 
+// HasExpired is View(id).Expired, for every frame.
+func (t *Tracker) HasExpired(id causal.MemberID) bool {
+	m := t.members[id]
+	return m != nil && m.Expired
+}
+
 // Expired returns the members that are refused until they resync, in order.
 func (t *Tracker) Expired() []causal.MemberID {
 	var expired []causal.MemberID
