@@ -5,12 +5,14 @@ package clients_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,21 +57,39 @@ func browser(t *testing.T, s *stage) driver {
 	}
 }
 
-// installPackage packs the TypeScript client, and returns a project that has it installed beside the driver.
+// installOnce packs the TypeScript client, and installs it in a project.
+var installOnce = sync.OnceValues(func() (project string, _ error) {
+	const script = `mkdir "$0/source" "$0/project"
+		cp -r package.json package-lock.json tsconfig.json README.md src "$0/source"
+		cd "$0/source"; npm ci --prefer-offline --no-audit; npm pack
+		cd "$0/project"; npm install --no-audit --prefix . "$0/source/depot-ledger-$(cat "$1").tgz"`
+	version, err := filepath.Abs(versionFile)
+	if err != nil {
+		return "", err
+	}
+	install := exec.Command("sh", "-ec", script, sharedDir, version)
+	install.Dir = "js"
+	if out, err := install.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("install the TypeScript client: %w\n%s", err, out)
+	}
+	return filepath.Join(sharedDir, "project"), nil
+})
+
+// installPackage returns a project of the test's own, which has the TypeScript client installed beside the driver.
 func installPackage(t *testing.T) string {
 	need(t, "Node and npm", "npm", "--version")
-	source, project := t.TempDir(), t.TempDir()
-	run(t, "js", "cp", "-r", "package.json", "package-lock.json", "tsconfig.json", "README.md", "src", source)
-	run(t, source, "npm", "ci", "--prefer-offline", "--no-audit")
-	run(t, source, "npm", "pack")
-	run(t, project, "npm", "install", "--no-audit", "--prefix", ".", filepath.Join(source, "depot-ledger-"+version(t)+".tgz"))
-	run(t, ".", "cp", "testdata/driver.mjs", project)
+	installed, err := installOnce()
+	must(t, err)
+	project := t.TempDir()
+	run(t, ".", "cp", "-a", installed+"/.", "testdata/driver.mjs", project)
 	return project
 }
 
+const versionFile = "../cmd/depot/VERSION"
+
 // version is the program's. A package's file is named for its own, so a test that looks for it holds the two together.
 func version(t *testing.T) string {
-	text, err := os.ReadFile("../cmd/depot/VERSION")
+	text, err := os.ReadFile(versionFile)
 	must(t, err)
 	return strings.TrimSpace(string(text))
 }

@@ -11,6 +11,7 @@ import (
 
 // The suite's stories are told again, but for those that ask for copies or the feed, or that do something to York.
 func TestEveryClientPassesTheSuiteAtAnEdge(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*testing.T, *stage) driver{"go": goClient, "python": python, "node": node, "browser": browser} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

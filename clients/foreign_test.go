@@ -84,6 +84,7 @@ func foreignAnswers(u *user) {
 
 // The member carries out every call, and the first answer to each that it accepts is replaced.
 func TestEveryClientPassesBehindAProxyThatReplacesAnswers(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*testing.T, *stage) driver{"go": goClient, "python": python, "node": node, "browser": browser} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -43,8 +43,10 @@ type stage struct {
 	pages *http.ServeMux
 }
 
+var buildOnce = sync.OnceValues(func() (string, error) { return cluster.Build(context.Background(), sharedDir) })
+
 func newStage(t *testing.T) *stage {
-	binary, err := cluster.Build(t.Context(), t.TempDir())
+	binary, err := buildOnce()
 	must(t, err)
 	return newStageOf(t, binary)
 }

@@ -23,6 +23,7 @@ import (
 )
 
 func TestEveryClientPassesTheSuite(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*testing.T, *stage) driver{"go": goClient, "python": python, "node": node, "browser": browser} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -40,7 +40,7 @@ func TestTabletsOfRelease3AreUpgradedBeforeOrAfterTheirParents(t *testing.T) {
 	t.Parallel()
 	earlier, err := cluster.BuildRelease(t.Context(), t.TempDir(), cluster.Release30)
 	must(t, err)
-	later, err := cluster.Build(t.Context(), t.TempDir())
+	later, err := buildOnce()
 	must(t, err)
 	s := serveTablet(t, newStageOf(t, earlier))
 	s.pages.Handle("/old/", http.StripPrefix("/old/", http.FileServer(http.Dir(clientOfRelease3(t)))))

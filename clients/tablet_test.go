@@ -676,6 +676,7 @@ func tabletInDoubt(t *testing.T) (*yard, *tab, func(wagon string) bool) {
 		_, err = y.atYork.DeleteDoc(t.Context(), doc.Key, doc.Context)
 		must(t, err)
 	}
+	y.want("York's log has the receipts while they are unstable", y.logHasReceipts(), true)
 	heard := document.Prefix + "doubt/wagon/heard"
 	givenUp := slices.ContainsFunc(y.giveUp(tab, `"made":`), func(r client.KeyRange) bool { return r.From <= heard && (r.To == "" || heard < r.To) })
 	tab.run(fmt.Sprintf(`globalThis.asideButHeard = async () =>
@@ -705,22 +706,22 @@ func tabletBeforeAGiveUp(t *testing.T) (*yard, *tab) {
 	return y, tab
 }
 
+func (y *yard) logHasReceipts() bool {
+	segments, err := filepath.Glob(filepath.Join(y.york.DataDir(), "log", "*", "*.log"))
+	must(y.t, err)
+	return slices.ContainsFunc(segments, func(path string) bool {
+		segment, _ := os.ReadFile(path) // it may just have been dropped
+		return bytes.Contains(segment, []byte(`"made":`))
+	})
+}
+
 // giveUp heals the members' link, and has them give up the blocks that hold some texts. It returns their ranges.
 func (y *yard) giveUp(tab *tab, texts ...string) (ranges []client.KeyRange) {
 	t, leeds := y.t, y.Members()[1]
-	logHasReceipts := func() bool {
-		segments, err := filepath.Glob(filepath.Join(y.york.DataDir(), "log", "*", "*.log"))
-		must(t, err)
-		return slices.ContainsFunc(segments, func(path string) bool {
-			segment, _ := os.ReadFile(path) // it may just have been dropped
-			return bytes.Contains(segment, []byte(`"made":`))
-		})
-	}
-	y.want("York's log has the receipts at first", logHasReceipts(), true)
 	y.Network.Heal()
 	// A parent keeps ten minutes of its log for an edge, unless it hears that the edge has moved.
 	tab.run(fmt.Sprintf(`globalThis.moved = await Tablet.open({ ...options, name: "moved", parents: [%q], prefixes: [P + "none/"] })`, leeds.URL))
-	y.await("York's log to drop the receipts", func() bool { return !logHasReceipts() })
+	y.await("York's log to drop the receipts", func() bool { return !y.logHasReceipts() })
 	tab.run(`await moved.close()`)
 
 	must(t, errors.Join(leeds.Stop(), leeds.Wipe(), y.york.Stop()))

@@ -111,7 +111,7 @@ func TestALabelThatRelease20TookPast53BitsBlocksNoTablet(t *testing.T) {
 	answer, err := http.DefaultClient.Do(request)
 	must(t, err)
 	answer.Body.Close()
-	program, err := cluster.Build(t.Context(), t.TempDir())
+	program, err := buildOnce()
 	must(t, err)
 	for _, m := range y.Members() {
 		must(t, m.Stop())
