@@ -38,6 +38,7 @@ var (
 	catchUpDisorder  = flag.Int("disorder", 50_000, "the edits by which the slowest link trails, in BenchmarkCatchUp")
 	catchUpInputs    = flag.String("inputs", "", "a folder that keeps BenchmarkCatchUp's store and edits between runs")
 	catchUpProfile   = flag.String("timed-profile", "", "a file for the profile of BenchmarkCatchUp's timed part")
+	startProfile     = flag.String("start-profile", "", "a file for that of its start")
 )
 
 const catchUpOrigins, catchUpLinks, frameBatches = 599, 28, 200
@@ -154,6 +155,15 @@ func awaitQuery(b *testing.B, indexes *index.Set) {
 	Must(b, err)
 }
 
+func profileTo(b *testing.B, path string) (stop func()) {
+	file, err := os.Create(path)
+	Must(b, errors.Join(err, pprof.StartCPUProfile(file)))
+	return func() {
+		pprof.StopCPUProfile()
+		Must(b, file.Close())
+	}
+}
+
 // BenchmarkCatchUp delivers the lab's patches as fast as they are taken. They come from 599 origins, over links that
 // trail each other, so most are parked first. It then starts again as after a kill. Run it with -benchtime 1x.
 //
@@ -181,9 +191,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		}
 	}()
 	if *catchUpProfile != "" {
-		file, err := os.Create(*catchUpProfile)
-		Must(b, errors.Join(err, pprof.StartCPUProfile(file)))
-		defer file.Close()
+		defer profileTo(b, *catchUpProfile)()
 	}
 
 	before, edits, began := r.Clock().Total(), float64(*catchUpEdits), time.Now()
@@ -206,6 +214,9 @@ func BenchmarkCatchUp(b *testing.B) {
 	indexes.Close()
 	Must(b, r.Close())
 
+	if *startProfile != "" {
+		defer profileTo(b, *startProfile)()
+	}
 	began = time.Now()
 	r, indexes = openToCatchUp(b, dir, shares)
 	defer r.Close()

@@ -1,13 +1,17 @@
 package index
 
 import (
+	"slices"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
 )
 
-// rewindTime is longer than edits go on naming a reference.
-const rewindTime = 8 * time.Second
+// rewindTime is longer than edits go on naming a reference. In a flood, rewindEntries of the log count for as much.
+const rewindTime, rewindEntries = 8 * time.Second, 4 * windowEdits
+
+// rewindsMax bounds those that wait for a follower which is far behind. Each has a clock.
+const rewindsMax = 64
 
 // A rewind is a log position somewhat before an index's own, with the replica's clock there.
 //
@@ -29,22 +33,30 @@ func (c *checkpoint) rewindTo() uint64 {
 
 // rewinds are the follower's source of them.
 type rewinds struct {
-	next    *rewind // which is not old enough yet
+	coming  []*rewind // which are not old enough yet, oldest first
 	takenAt time.Time
 }
 
-// advanceRewinds gives the indexes a later rewind, if one is old enough and they have passed it.
+// advanceRewinds takes a rewind if one is due. It gives the indexes a later one once they have passed its successor too.
 func (f *follower) advanceRewinds() {
-	r := &f.rewinds
-	if f.log == nil || time.Since(r.takenAt) < rewindTime || r.next != nil && r.next.Position > f.reached {
+	r, eng := &f.rewinds, f.set.eng
+	if f.log == nil {
+		r.coming = nil
 		return
 	}
-	for _, ix := range f.set.all() {
-		ix.Rewind = r.next
+	if n := len(r.coming); n == 0 || time.Since(r.takenAt) >= rewindTime || eng.Applied() >= r.coming[n-1].Position+rewindEntries {
+		now, frontier := eng.Store().MomentAtFrontier()
+		r.coming, r.takenAt = append(r.coming, &rewind{now.Position, frontier.Clock}), time.Now()
+		_ = now.Close() // which never fails
 	}
-	now, frontier := f.set.eng.Store().MomentAtFrontier()
-	r.next, r.takenAt = &rewind{now.Position, frontier.Clock.Clone()}, time.Now()
-	_ = now.Close() // which never fails
+	if len(r.coming) > rewindsMax {
+		r.coming = slices.Delete(r.coming, rewindsMax-1, rewindsMax)
+	}
+	for ; len(r.coming) > 1 && r.coming[1].Position <= f.reached; r.coming = slices.Delete(r.coming, 0, 1) {
+		for _, ix := range f.set.all() {
+			ix.Rewind = r.coming[0]
+		}
+	}
 }
 
 // rewindToSaved has a follower that is opening its first indexes begin at the earliest of their rewinds, if the log has that.
