@@ -25,13 +25,13 @@ type Window struct {
 // A Flight is a batch that has been admitted.
 type Flight struct {
 	bytes    int
-	position uint64 // that the log had reached at savedAt
+	position uint64 // up to which the log was synced at savedAt
 	savedAt  time.Time
 	// late says that it has been seen to wait too long, and crowded that it has kept another out.
 	late, crowded bool
 }
 
-// Saved must be told how far the log has come once the write has ended, even in failure.
+// Saved must be told how far the log is synced once the write has ended, even in failure.
 func (f *Flight) Saved(now time.Time, position uint64) { f.savedAt, f.position = now, position }
 
 // Admit is told up to where the log has left. It returns nil if a batch of so many bytes must wait.

@@ -32,10 +32,10 @@ func (g *Gossip) AwaitLine(ctx context.Context, bytes int) (saved func()) {
 		}
 	}
 	return func() {
-		head := g.Replica.Log().Head()
+		synced := g.Replica.Log().Synced() // and not its head: later saves wait for the disk, which says nothing of the line
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		flight.Saved(time.Now(), head)
+		flight.Saved(time.Now(), synced)
 	}
 }
 
