@@ -17,7 +17,6 @@ type Store interface {
 	Records(from string) *store.Records
 	SoundRecords(from string) *store.Records
 	RecordsAtFrontier(from string) (*store.Records, *causal.Frontier)
-	RecordsBackAtFrontier(store.Range) (*store.Records, *causal.Frontier)
 	Moment() *store.Moment
 	MomentAtFrontier() (*store.Moment, *causal.Frontier)
 	Progress() store.Progress

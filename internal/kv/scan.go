@@ -171,11 +171,10 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 	parts := q.Parts()
 	if len(parts) == 0 {
 		return Page{}, 0, nil
-	} else if len(parts) > 1 {
-		p.moment, p.momentFrontier = db.eng.Store().MomentAtFrontier()
-		defer p.moment.Close()
-		p.momentFrontier = db.eng.Completed(p.momentFrontier)
 	}
+	p.moment, p.momentFrontier = db.eng.Store().MomentAtFrontier()
+	defer p.moment.Close()
+	p.momentFrontier = db.eng.Completed(p.momentFrontier)
 	for i := 0; i < len(parts) && err == nil && p.page.Next == ""; i++ {
 		position, err = p.fill(ctx, parts[i], among)
 	}
@@ -195,7 +194,7 @@ type pageMaker struct {
 	copies storedItems
 	// frontier fits the record in hand, unless no contexts are wanted.
 	frontier *causal.Frontier
-	// moment is nil unless the page has several ranges, which are then all walked in it.
+	// moment is that in which all the page's ranges are walked.
 	moment         *store.Moment
 	momentFrontier *causal.Frontier
 
@@ -224,31 +223,19 @@ func (p *pageMaker) fill(ctx context.Context, keys store.Range, among Shortliste
 
 // walk goes through the records of a range. It returns how far the log must be synced to show them.
 func (p *pageMaker) walk(ctx context.Context, keys store.Range) (position uint64, err error) {
-	records, frontier := p.records(keys)
 	if !p.q.NoContexts {
-		p.frontier = frontier
+		p.frontier = p.momentFrontier
 	}
 	position = p.db.eng.Log().Head()
-	for ; records.Valid(); records.Next() {
-		key := records.Key()
-		if key >= keys.To || p.ends() {
-			break
-		} else if err = p.add(ctx, key, records.Peek(), records.Record); err != nil {
+	records := p.moment.List(keys, p.q.Reverse, p.pace.Yield)
+	for records.Valid() && !p.ends() {
+		items := len(p.page.Items)
+		if err = p.add(ctx, records.Key(), records.Peek(), records.Record); err != nil || !records.Valid() {
 			break
 		}
+		records.Next(len(p.page.Items) == items && !p.q.ConflictsOnly)
 	}
 	return position, errors.Join(err, records.Close())
-}
-
-func (p *pageMaker) records(keys store.Range) (records *store.Records, f *causal.Frontier) {
-	if p.moment != nil {
-		return p.moment.Records(keys, p.q.Reverse), p.momentFrontier
-	} else if p.q.Reverse {
-		records, f = p.db.eng.Store().RecordsBackAtFrontier(keys)
-	} else {
-		records, f = p.db.eng.Store().RecordsAtFrontier(keys.From)
-	}
-	return records, p.db.eng.Completed(f)
 }
 
 // lookUp is walk for a shortlist. It reads each record by itself, which is several times as quick as seeking to it.

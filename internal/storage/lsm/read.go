@@ -219,6 +219,9 @@ func (w *Walk) Key() []byte { return w.merge.key }
 // Value returns the current value, which lasts until the walk moves.
 func (w *Walk) Value() []byte { return w.value }
 
+// IsDeleted reports whether the current key has no value. Only a walk that has Deleted set stops at one.
+func (w *Walk) IsDeleted() bool { return !w.long && len(w.value) == 0 }
+
 // Long returns the current value in place of Value, if it is long. It may then fold to nothing.
 func (w *Walk) Long() *Long {
 	if !w.long {

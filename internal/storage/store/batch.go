@@ -101,6 +101,7 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
+	s.dead.cut(b.entries)
 	b.applied(position, s.tree.Apply(b.entries))
 	s.mu.Unlock()
 	if cap(b.bytes) <= reusedBytesMax {

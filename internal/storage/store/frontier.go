@@ -4,7 +4,6 @@ import (
 	"maps"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/storage/lsm"
 )
 
 // frontier shares p's memory. The retirements must all be covered by p's clock.
@@ -46,24 +45,12 @@ func (s *Store) ReadAtFrontier(key string) (Record, *causal.Frontier, error) {
 
 // RecordsAtFrontier is Records and Frontier at one moment.
 func (s *Store) RecordsAtFrontier(from string) (*Records, *causal.Frontier) {
-	walk, frontier, position := s.walkAtFrontier()
+	s.mu.Lock()
+	walk, frontier, position := s.tree.Walk(), s.frontier(), s.progress.Position
+	s.mu.Unlock()
 	records := s.walk(walk, from)
 	records.Position = position
 	return records, frontier
-}
-
-// RecordsBackAtFrontier is RecordsAtFrontier for a walk from the last key of a range to its first. It cannot SkipTo.
-func (s *Store) RecordsBackAtFrontier(keys Range) (*Records, *causal.Frontier) {
-	walk, frontier, _ := s.walkAtFrontier()
-	stored := keys.inTree()
-	walk.SeekBack(stored.From, stored.To)
-	return &Records{store: s, it: walk}, frontier
-}
-
-func (s *Store) walkAtFrontier() (_ *lsm.Walk, _ *causal.Frontier, position uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.tree.Walk(), s.frontier(), s.progress.Position
 }
 
 // Watermark returns the one by which reads settle records. It must not be changed.

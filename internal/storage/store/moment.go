@@ -13,6 +13,11 @@ type Moment struct {
 
 	store *Store
 	tree  *lsm.Snapshot
+
+	// sound says that the store had no hole. Only then does the moment have the dead ranges, and may it report any.
+	sound       bool
+	dead        []deadRange
+	deadReports uint64
 }
 
 // Moment returns the present moment.
@@ -30,7 +35,13 @@ func (s *Store) MomentAtFrontier() (*Moment, *causal.Frontier) {
 }
 
 // moment needs the store's mu.
-func (s *Store) moment() *Moment { return &Moment{s.progress.Position, s, s.tree.Snapshot()} }
+func (s *Store) moment() *Moment {
+	m := &Moment{Position: s.progress.Position, store: s, tree: s.tree.Snapshot()}
+	if m.sound = len(s.tree.Holes()) == 0; m.sound {
+		m.dead, m.deadReports = s.dead.all, s.dead.reports
+	}
+	return m
+}
 
 // Read is as Store.Read.
 func (m *Moment) Read(key string) (Record, error) {
@@ -50,8 +61,11 @@ func (m *Moment) Read(key string) (Record, error) {
 
 // Records returns a walk that stands at the first record of a range, or at its last to go backward. It then cannot SkipTo.
 func (m *Moment) Records(keys Range, backward bool) *Records {
-	walk, stored := m.tree.Walk(), keys.inTree()
-	if backward {
+	return m.recordsBy(m.tree.Walk(), keys, backward)
+}
+
+func (m *Moment) recordsBy(walk *lsm.Walk, keys Range, backward bool) *Records {
+	if stored := keys.inTree(); backward {
 		walk.SeekBack(stored.From, stored.To)
 	} else {
 		walk.Seek(stored.From, stored.To)

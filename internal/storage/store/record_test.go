@@ -80,7 +80,9 @@ func TestAWideRecordReadsTheSameHoweverItIsFolded(t *testing.T) {
 				record, err := s.Read("k")
 				must(t, err)
 				wantRecord(t, "a read", record, c.record())
-				back, _ := s.RecordsBackAtFrontier(Range{})
+				now := s.Moment()
+				back := now.Records(Range{}, true)
+				now.Close()
 				wantRecord(t, "a backward walk", back.Record(), c.record())
 				if back.Next(); !back.Valid() || back.Key() != "a" {
 					t.Fatal("a backward walk did not go on to the key below")

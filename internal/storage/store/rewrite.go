@@ -36,6 +36,7 @@ func (s *Store) Rewrite(ctx context.Context, key string, respell Respell) (next 
 // LiftFirsts takes the bans of some first makings from the flushed records. It rewrites only the partitions that have
 // one, and stops at any that the disk has no room for, so that a full disk can still give up its damage.
 func (s *Store) LiftFirsts(ctx context.Context, chosen func(causal.First) bool) error {
+	defer s.suspendDeadRanges()()
 	rewriter := func(metadata []byte) func([]byte) (lsm.MergeOperator, lsm.LongOperator) {
 		m := s.operatorUnder(metadata)
 		m.Lifts = chosen

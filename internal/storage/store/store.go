@@ -79,6 +79,7 @@ type Store struct {
 	mu       sync.Mutex // keeps progress in step with the memtable
 	progress Progress
 	heads    headQueue
+	dead     deadRanges
 	flushAt  int64 // the size at which this memtable is full
 }
 
