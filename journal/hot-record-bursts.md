@@ -13,11 +13,11 @@ The scheduler saw none of this. It starts 2,000 calls a second without a turn, a
 
 ## The design
 
-A record is *crowded* if it has over 16 versions, and they come to 12 KiB with 64 bytes for each. Its calls take the key's lock, as a wide record's do.
+A record is *crowded* if it has over 16 versions, and they come to 12 KiB with 64 bytes for each. Its writes take the key's lock, as a wide record's do, and so do its reads while it has a version from the last two seconds.
 
 - Two writes go for each read. So the edits in between become few, and the next one merges the siblings.
 - A read looks at the record only once it has the lock. It used to show what it had found before its wait.
-- Reads and writes can each have half of the places. The excess is refused before the store is read.
+- Reads and writes can each have half of the places. A read beyond those is refused before the store is read. A write of a record that is only crowded is never refused: we first bounded those too, and a test of many blind writers rightly failed.
 - The holder keeps the lock until the core's next turn. The key's other callers then wait, and other keys' do not.
 
 ## The figures

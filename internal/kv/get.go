@@ -40,7 +40,7 @@ func (db *DB) readItem(ctx context.Context, key string, withContext bool, how re
 	record, err := db.shapes.readAndRemember(key, at)
 	if err != nil {
 		return Item{}, 0, err
-	} else if !how.locked && dear(key, record) {
+	} else if !how.locked && db.dearToRead(key, record) {
 		record.Close()
 		return db.readDear(ctx, key, withContext, how)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
@@ -19,6 +20,9 @@ const waiterMemoryShare, waitersMin = 16 << 20, 8
 // on each. It then takes more than a slice of the core to read.
 const crowdVersionsMin, crowdBytes, versionBytes = 16, 12 << 10, 64
 
+// editedWithin is how new one of its versions must be for a record to count as being edited.
+const editedWithin = 2 * time.Second
+
 // writesForEachRead is how many writes of a key may go before a read that waits for it.
 //
 // Each edit that has read a record and has yet to write it will leave a sibling, and every call pays for every sibling.
@@ -32,6 +36,8 @@ type intent int
 const (
 	toRead intent = iota
 	toWrite
+	// toWriteSmall is for a record that is at most crowded. Such a write is quick, and is never refused a place.
+	toWriteSmall
 )
 
 // keyLocks make the calls that go through one wide or crowded record do so one at a time. That is slow
@@ -45,8 +51,8 @@ type keyLocks struct {
 }
 
 type keyLock struct {
-	waiters [toWrite + 1][]chan error // by intent; each is sent nil when it is given the lock
-	writes  int                       // that have gone since a read did
+	waiters [toWriteSmall + 1][]chan error // by intent; each is sent nil when it is given the lock
+	writes  int                            // that have gone since a read did
 }
 
 func newKeyLocks(memory int64) *keyLocks {
@@ -64,7 +70,7 @@ func (k *keyLocks) lock(ctx context.Context, key string, why intent) error {
 		k.locks[key] = new(keyLock)
 		k.mu.Unlock()
 		return nil
-	} else if !l.makeRoom(why, k.waitersMax) {
+	} else if why != toWriteSmall && !l.makeRoom(why, k.waitersMax) {
 		k.mu.Unlock()
 		return errKeyBusy
 	}
@@ -112,14 +118,16 @@ func (k *keyLocks) unlock(key string) {
 // passOn gives a key's lock to its next waiter, or frees it. It needs mu.
 func (k *keyLocks) passOn(key string) {
 	l := k.locks[key]
-	reads, writes := len(l.waiters[toRead]), len(l.waiters[toWrite])
+	reads, writes := len(l.waiters[toRead]), len(l.waiters[toWrite])+len(l.waiters[toWriteSmall])
 	next := toRead
 	switch {
 	case reads+writes == 0:
 		delete(k.locks, key)
 		return
 	case reads == 0 || writes > 0 && l.writes < writesForEachRead:
-		next, l.writes = toWrite, l.writes+1
+		if next, l.writes = toWrite, l.writes+1; len(l.waiters[toWrite]) == 0 {
+			next = toWriteSmall
+		}
 	default:
 		l.writes = 0
 	}
@@ -158,10 +166,25 @@ func (k *keyLocks) awaitedToRead(key string) bool {
 	return k.locks[key] != nil && len(k.locks[key].waiters[toRead]) > 0
 }
 
-// dear reports whether a read of a record by its key must have that key's lock.
-func dear(key string, record store.Record) bool {
+// dearToRead reports whether a read of a record by its key must have that key's lock.
+// A crowded record that nobody is editing can grow no dearer, so its readers go side by side, and none is refused.
+func (db *DB) dearToRead(key string, record store.Record) bool {
+	if large(key, record) {
+		return true
+	} else if !crowded(record) {
+		return false
+	}
+	heads, since := record.Cursor(), db.eng.Options().EditTime()-editedWithin.Milliseconds()
+	for heads.Valid() && heads.Head().Time < since {
+		heads.Next()
+	}
+	return heads.Valid()
+}
+
+// large reports whether a record takes so much memory or time to read that only the holder of its key's lock may.
+func large(key string, record store.Record) bool {
 	stored, _ := record.Size()
-	return stored > heavyBytes || document.IsKey(key) && documentBytes(record) > SmallDocumentBytes || crowded(record)
+	return stored > heavyBytes || document.IsKey(key) && documentBytes(record) > SmallDocumentBytes
 }
 
 func crowded(record store.Record) bool {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
@@ -14,10 +15,11 @@ import (
 	. "depotledger.example/depot/internal/replica/replicatest"
 )
 
-// crowdedDepot has a record of many small siblings, whose lock the test holds.
-func crowdedDepot(t *testing.T) (_ *Depot, seen causal.Context) {
+// crowdedDepot has a record of 200 siblings, whose lock the test holds.
+func crowdedDepot(t *testing.T, valueBytes int) (_ *Depot, seen causal.Context) {
 	d := NewDepot(t, 1)
-	d.Crowd(200, 1, 20)
+	d.Crowd(199, 1, valueBytes)
+	d.Put(Wagon, "new", causal.Context{})
 	d.Put("other", "calm", causal.Context{})
 	seen = d.MustGet(Wagon).Context
 	Must(t, d.KV().LockKey(t.Context(), Wagon))
@@ -26,7 +28,7 @@ func crowdedDepot(t *testing.T) (_ *Depot, seen causal.Context) {
 
 func TestACrowdOfReadsNeitherShutsOutNorOvertakesTheWriteThatMerges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, seen := crowdedDepot(t)
+		d, seen := crowdedDepot(t, 400)
 		var calls sync.WaitGroup
 		var displaced atomic.Int32
 		for range kv.WaitersMin {
@@ -51,11 +53,11 @@ func TestACrowdOfReadsNeitherShutsOutNorOvertakesTheWriteThatMerges(t *testing.T
 	})
 }
 
-func TestACrowdOfWritesLetsAReadThrough(t *testing.T) {
+func TestACrowdOfSmallWritesIsAllMadeAndLetsAReadThrough(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d, _ := crowdedDepot(t)
+		d, _ := crowdedDepot(t, 20)
 		var calls sync.WaitGroup
-		for range kv.WaitersMin - 1 {
+		for range 10 * kv.WaitersMin {
 			calls.Go(func() { d.Put(Wagon, "blind", causal.Context{}) })
 		}
 		calls.Go(func() {
@@ -72,7 +74,7 @@ func TestACrowdOfWritesLetsAReadThrough(t *testing.T) {
 func TestACallThatGivesUpWaitingForAKeyLeavesItsLockToOthers(t *testing.T) {
 	for range 20 { // it may be given the lock just as it gives up
 		synctest.Test(t, func(t *testing.T) {
-			d, _ := crowdedDepot(t)
+			d, _ := crowdedDepot(t, 20)
 			impatient, giveUp := context.WithCancel(t.Context())
 			var calls sync.WaitGroup
 			calls.Go(func() { d.Get(impatient, Wagon) })
@@ -84,4 +86,14 @@ func TestACallThatGivesUpWaitingForAKeyLeavesItsLockToOthers(t *testing.T) {
 			d.Want(Wagon, "merged")
 		})
 	}
+}
+
+func TestACrowdedRecordThatNobodyEditsIsReadWithoutItsLock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := crowdedDepot(t, 20)
+		time.Sleep(time.Minute)
+		if got := len(d.MustGet(Wagon).Siblings); got != 200 {
+			t.Errorf("the read got %d siblings", got)
+		}
+	})
 }

@@ -25,6 +25,8 @@ type shape struct {
 	ahead    *prepared     // what draftAhead has made of this shape, or nil
 	// unmeasured says that the record is too large to go through with the write lock, and that nothing else is known.
 	unmeasured bool
+	// onlyCrowded says that such a record is not large, and has only too many versions.
+	onlyCrowded bool
 	// dropped says that its request had no room for it, so the record must be read again with the write lock.
 	dropped bool
 }
@@ -50,8 +52,8 @@ func recordMemory(record causal.Record) int {
 // quickShape returns a record's shape, unless that would be slow. It reads no file.
 func quickShape(key string, record store.Record) shape {
 	whole, narrow := record.Narrow()
-	if narrow && crowded(record) {
-		return shape{unmeasured: true}
+	if narrow && crowded(record) && !large(key, record) {
+		return shape{unmeasured: true, onlyCrowded: true}
 	} else if document.IsKey(key) {
 		bytes := documentBytes(record)
 		if bytes <= shapeBytesMax && recordMemory(whole) <= shapeMemoryMax {
@@ -139,7 +141,11 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 	var cost draftCost
 	var refusal error // which is given under the write lock, since a retry is owed its first answer
 	for _, i := range places {
-		if err := w.db.wideKeys.lock(ctx, ops[i].Key, toWrite); err != nil {
+		why := toWrite
+		if !w.long && (!held[i].unmeasured || held[i].onlyCrowded) {
+			why = toWriteSmall
+		}
+		if err := w.db.wideKeys.lock(ctx, ops[i].Key, why); err != nil {
 			return err
 		}
 		w.shapes[ops[i].Key] = shape{} // so that even a panic gives back the lock
@@ -187,8 +193,6 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, _ error) {
 func (w *wideShapes) read(key string) (shape, error) {
 	if s, measured := w.shapes[key]; measured {
 		return s, nil
-	} else if w.db.wideKeys.awaitedToRead(key) {
-		return shape{unmeasured: true}, nil
 	}
 	s, err := w.db.shapes.readShape(key)
 	if w.room -= s.memory(); w.room < 0 && !s.unmeasured {
