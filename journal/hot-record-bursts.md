@@ -15,7 +15,8 @@ The scheduler saw none of this. It starts 2,000 calls a second without a turn, a
 
 A record is *crowded* if it has over 16 versions, and they come to 12 KiB with 64 bytes for each. Its writes take the key's lock, as a wide record's do, and so do its reads while it has a version from the last two seconds.
 
-- Two writes go for each read. So the edits in between become few, and the next one merges the siblings.
+- All the waiting writes go, and then at most eight reads. So the edits in between become few, and the next one merges the siblings.
+- In the scheduler, a token's writes have a queue of their own, so fewer edits are in between when the record becomes crowded.
 - A read looks at the record only once it has the lock. It used to show what it had found before its wait.
 - Reads and writes can each have half of the places. A read beyond those is refused before the store is read. A write of a record that is only crowded is never refused: we first bounded those too, and a test of many blind writers rightly failed.
 - The holder keeps the lock until the core's next turn. The key's other callers then wait, and other keys' do not.
@@ -30,9 +31,15 @@ Two members on a core each, of a busy machine. One record takes 400 edits a seco
 | a value, before | 211; 0; 0 | 214; 1,252; 2,800 |
 | a document, crowded from 128 versions | 412; 409; 390 | 180; 43; 85 |
 | a value, crowded from 128 versions | 135; 223; 406 | 398; 116; 105 |
-| a value, as it is now | 804; 398; 391 | 56; 25; 21 |
+| a value, crowded by its bytes | 804; 398; 391 | 56; 25; 21 |
+| a document, with no bound on writes, and two for each read | 249; 341; 248 | 130; 98; 130 |
+| a document, as it is now | 356; 385; 418 | 356; 76; 77 |
+| a value, as it is now | 911; 384; 401 | 117; 82; 80 |
+
+The machine was busier for the last three rows, when other keys' p99 was 80 to 100 ms before the burst.
 
 Counting versions alone was our first guess. A value of 250 bytes takes five times as long to decode as a small patch, so 127 of them still filled the run queue.
+Two writes for each read was our second. That drains a queue of 64, and not one of 700.
 
 ## The other options
 

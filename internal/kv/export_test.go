@@ -14,8 +14,6 @@ const (
 	WaitersMin      = waitersMin
 	TurnsMax        = turnsMax
 	LongKey         = longKey
-
-	WritesForEachRead = writesForEachRead
 )
 
 func (db *DB) RetryLookups() *semaphore.Weighted { return db.retryLookups }

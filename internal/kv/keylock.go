@@ -23,12 +23,12 @@ const crowdVersionsMin, crowdBytes, versionBytes = 16, 12 << 10, 64
 // editedWithin is how new one of its versions must be for a record to count as being edited.
 const editedWithin = 2 * time.Second
 
-// writesForEachRead is how many writes of a key may go before a read that waits for it.
+// readsInARow is how many reads of a key may go before the writes that wait for it. All of those go next.
 //
 // Each edit that has read a record and has yet to write it will leave a sibling, and every call pays for every sibling.
 // If a burst's reads went first, the record would grow so dear that the usual load kept it so.
-// With more writes than reads, those edits become few, and the next one merges their siblings. See journal/hot-record-bursts.md.
-const writesForEachRead = 2
+// This way such edits become too few to crowd it, and the next one merges their siblings. See journal/hot-record-bursts.md.
+const readsInARow = crowdVersionsMin / 2
 
 // An intent is what a call takes a key's lock for.
 type intent int
@@ -52,7 +52,8 @@ type keyLocks struct {
 
 type keyLock struct {
 	waiters [toWriteSmall + 1][]chan error // by intent; each is sent nil when it is given the lock
-	writes  int                            // that have gone since a read did
+	// While both kinds wait, so many writes go first, and then so many reads.
+	writesDue, readsDue int
 }
 
 func newKeyLocks(memory int64) *keyLocks {
@@ -119,17 +120,23 @@ func (k *keyLocks) unlock(key string) {
 func (k *keyLocks) passOn(key string) {
 	l := k.locks[key]
 	reads, writes := len(l.waiters[toRead]), len(l.waiters[toWrite])+len(l.waiters[toWriteSmall])
-	next := toRead
-	switch {
-	case reads+writes == 0:
+	if reads+writes == 0 {
 		delete(k.locks, key)
 		return
-	case reads == 0 || writes > 0 && l.writes < writesForEachRead:
-		if next, l.writes = toWrite, l.writes+1; len(l.waiters[toWrite]) == 0 {
-			next = toWriteSmall
-		}
+	}
+	if l.writesDue+l.readsDue == 0 {
+		l.writesDue, l.readsDue = writes, readsInARow
+	}
+	l.writesDue, l.readsDue = min(l.writesDue, writes), min(l.readsDue, reads) // some may have given up
+	next := toWriteSmall
+	switch {
+	case reads > 0 && l.writesDue == 0:
+		next, l.readsDue = toRead, max(l.readsDue-1, 0)
+	case len(l.waiters[toWrite]) > 0:
+		next = toWrite
+		fallthrough
 	default:
-		l.writes = 0
+		l.writesDue = max(l.writesDue-1, 0)
 	}
 	l.waiters[next][0] <- nil
 	l.waiters[next] = l.waiters[next][1:]

@@ -53,15 +53,22 @@ func TestACrowdOfReadsNeitherShutsOutNorOvertakesTheWriteThatMerges(t *testing.T
 	})
 }
 
-func TestACrowdOfSmallWritesIsAllMadeAndLetsAReadThrough(t *testing.T) {
+func TestEndlessSmallWritesAreAllMadeAndLetAReadThrough(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, _ := crowdedDepot(t, 20)
 		var calls sync.WaitGroup
-		for range 10 * kv.WaitersMin {
-			calls.Go(func() { d.Put(Wagon, "blind", causal.Context{}) })
+		var read atomic.Bool
+		const writers = 10 * kv.WaitersMin
+		for range writers {
+			calls.Go(func() {
+				for !read.Load() { // or until the record is full, which fails the test
+					d.Put(Wagon, "blind", causal.Context{})
+				}
+			})
 		}
 		calls.Go(func() {
-			if item, _, err := d.Get(t.Context(), Wagon); err != nil || len(item.Siblings) != 200+kv.WritesForEachRead {
+			defer read.Store(true)
+			if item, _, err := d.KV().ReadItem(t.Context(), Wagon, true); err != nil || len(item.Siblings) != 200+writers {
 				t.Errorf("the read got %d siblings and %v", len(item.Siblings), err)
 			}
 		})

@@ -279,8 +279,12 @@ func (c *conn) awaitTurn() (open bool) {
 	}
 	shed := false
 	if known {
+		isRead := c.head.isRead()
+		if !isRead { // its own queue, so that an edit which has begun does not wait behind those that have not
+			client += " writes"
+		}
 		backlog := l.server.Scheduler.Backlog(client)
-		if shed = backlog > writeBacklogMax || c.head.isRead() && backlog > readBacklogMax; !shed {
+		if shed = backlog > writeBacklogMax || isRead && backlog > readBacklogMax; !shed {
 			l.server.Scheduler.Begin(client, !c.socket.heavy)
 		}
 	}
