@@ -47,7 +47,7 @@ func (g *group) add(b *causal.Batch, form *packed.Batch, note []byte) {
 	if last := g.eng.history.listed(b.First.Origin); b.First.Counter <= last {
 		panic(fmt.Sprintf("apply %s again: its origin is at %d", b.First, last))
 	}
-	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: form.Plain}
+	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: form.Plain, Hash: b.Hash}
 	entry.Packed, entry.Book, entry.Follows, entry.Terms = form.Bytes, form.Book, b.Follows, b.BriefTerms()
 	own, reserved := b.First.Origin.Member() == g.eng.opts.Member, roster.Reserved(b.Edits[0].Key)
 	entry.Binding = own && reserved && !b.Edits[0].LeavesNoRecord() && !strings.HasPrefix(b.Edits[0].Key, roster.EdgePrefix)

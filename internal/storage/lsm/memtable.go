@@ -54,12 +54,13 @@ type memtable struct {
 
 // newMemtable returns one that follows another, which may be nil.
 // It makes room for as many keys as that had, since growing would hold up a write.
+// One that was flushed early only halves that room.
 func newMemtable(opts *Options, last *memtable) *memtable {
 	m := &memtable{opts: opts, seed: maphash.MakeSeed(), orders: make([]order, len(opts.regionBounds())+1), began: time.Now()}
 	if last == nil {
 		last = new(memtable)
 	}
-	if m.slots = make([]uint64, max(slotsMin, last.keys*3/2)); opts.Worded.To != nil {
+	if m.slots = make([]uint64, max(slotsMin, last.keys*3/2, len(last.slots)/2)); opts.Worded.To != nil {
 		m.words = last.words.Next()
 	}
 	return m

@@ -16,7 +16,8 @@ const (
 	// flushTimeMax bounds the spreading of a flush while the core has time to spare. Until it has ended, a start after a crash must replay two memtables.
 	flushTimeMax = 4 * time.Second
 	// However full the core, compaction takes up to shareMax of it as it falls behind.
-	shareMax = 0.5
+	// One that an operator or a full disk waits for has awaitedShare, even at a starved member.
+	shareMax, awaitedShare = 0.5, 0.03
 	// Writes stall once memtables hold stallMemtables times MemtableBytes. With no time to spare, flushes wait until
 	// they hold waitingMemtables, and meanwhile have flushShareMin, so that they soon see that end.
 	waitingMemtables, stallMemtables, flushShareMin = 1.75, 2.5, 0.005
@@ -112,19 +113,23 @@ func (c *compactor) compactionRest(tables []virtualTable, lasts time.Duration) f
 		c.tree.mu.RLock()
 		defer c.tree.mu.RUnlock()
 		v, rest := c.tree.current, tt.rest(taken)
-		behind := c.behind(v)
+		behind, awaited := c.behind(v), c.queued.Load() > 0 || c.pressed.Load()
 		switch {
 		case behind >= 1 || v.stallsWrites():
 			return 0
 		case c.excess(v, l0Percent*3/2) > c.intake.bytes:
 			rest = c.tree.opts.ifShared(restMin / 4)
-		case c.excess(v, l0Percent) > c.intake.bytes || c.queued.Load() > 0 || c.pressed.Load():
+		case c.excess(v, l0Percent) > c.intake.bytes || awaited:
 			rest = c.tree.opts.ifShared(restMin)
 		}
-		if c.late(v) {
-			return max(rest, c.tree.opts.Budget.ChargeLate(budget.Slice, shareMax*behind))
+		least := shareMax * behind
+		if awaited {
+			least = max(least, awaitedShare)
 		}
-		return max(rest, c.tree.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, shareMax*behind))
+		if c.late(v) {
+			return max(rest, c.tree.opts.Budget.ChargeLate(budget.Slice, least))
+		}
+		return max(rest, c.tree.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, least))
 	}
 }
 

@@ -57,6 +57,8 @@ type Entry struct {
 	Packed  []byte
 	Book    *packed.Codebook
 	Follows causal.Hash
+	// Hash, unless it is zero, is that of Batch. It is not stored.
+	Hash causal.Hash
 	// Lost marks a hole that stands for an entry which the disk has damaged, in both streams if it was in both.
 	Lost bool
 	// Binding is set for Append, on an own entry that the replica acts on even before it is synced, as it does on a
