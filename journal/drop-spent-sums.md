@@ -22,6 +22,8 @@ It at once found that a view's list of increments names spent ones, and so now d
 
 Review found one more reader. A context with no room for its sums has a digest of them, which a drop would have changed. It now has a second, without the spent ones, and a write may match either.
 
+**A later fix.** An asker that learns of a drop keeps its own, older sum under an offset. As a sender it then seemed not to have dropped that sum, so a third member's later one counted again. It took two expired members, and a change to the slow model's steps turned it up. A sender that covers a sum of an ended origin, and has only an older one, now counts as having dropped it.
+
 ## A member that keeps running
 
 | option | why not |

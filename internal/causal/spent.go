@@ -31,13 +31,18 @@ func (h *Header) DropSpent(f *Frontier, stable func(Dot) bool) {
 
 // Reconciled returns what a replica may merge of another's whole header, given its own sums of that record.
 // It leaves out the sums that the asker may have dropped, and has an offset for each that the sender has.
+// It also leaves out the sums that the asker holds, since it may drop those before it merges the result (R8).
 // ended reports whether either of them has an origin's end.
 func (h Header) Reconciled(held Counts, asker, sender Cover, ended func(Origin) bool) Header {
 	if len(h.Sums)+len(held) == 0 {
 		return h
 	}
-	spent := held.Keep(func(sum Count) bool { return sender.Covers(sum.Dot) && h.HasDropped(sum, ended) })
+	// A sender that has itself learnt of a drop this way still has its own, older sum, under an offset.
+	spent := held.Keep(func(sum Count) bool {
+		return sender.Covers(sum.Dot) && ended(sum.Dot.Origin) && !h.Sums.Covers(sum)
+	})
 	h.Sums, h.Offsets = h.Sums.NewTo(asker.Covers, ended), h.Offsets.Join(spent.Bare())
+	h.Sums = h.Sums.Keep(func(sum Count) bool { return sum.OfStream() || !held.Covers(sum) })
 	return h
 }
 

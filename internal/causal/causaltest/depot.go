@@ -28,6 +28,8 @@ type Depot struct {
 	// swept says that retired origins leave its frontier. Clock and Watermark always keep them, for the oracle.
 	swept  bool
 	stacks map[string][]operand
+
+	incoming *incoming // nil unless a state delta is on its way in
 }
 
 // NewDepot returns an empty one, with no cap on Gone.
@@ -42,7 +44,7 @@ func NewDepot(member causal.MemberID) *Depot {
 func (d *Depot) Clone() *Depot {
 	c := *d
 	c.Clock, c.Watermark, c.lives = d.Clock.Clone(), d.Watermark.Clone(), maps.Clone(d.lives)
-	c.baselines, c.stacks = slices.Clone(d.baselines), map[string][]operand{}
+	c.baselines, c.stacks, c.incoming = slices.Clone(d.baselines), map[string][]operand{}, nil
 	for key, stack := range d.stacks {
 		c.stacks[key] = slices.Clone(stack)
 	}
@@ -145,58 +147,6 @@ func (d *Depot) baseline(name causal.BaselineName) (*causal.Baseline, error) {
 		return d.baselines[i], nil
 	}
 	return nil, codec.ErrMalformed
-}
-
-// Join takes a state delta from sender.
-func (d *Depot) Join(sender *Depot) { d.JoinInPieces(sender, math.MaxInt) }
-
-// JoinInPieces is Join with each record sent so many versions at a time, and each piece stored as a change of its own.
-func (d *Depot) JoinInPieces(sender *Depot, versions int) {
-	before, full := d.Frontier(), !d.Clock.CoversAll(sender.Watermark)
-	lacked := func(v causal.Version) bool { return !d.Covers(v.Dot) }
-	offered := sender.Frontier()
-	ended := func(o causal.Origin) bool { return before.HasEnded(o) || offered.HasEnded(o) }
-	keys := slices.Concat(slices.Collect(maps.Keys(d.stacks)), slices.Collect(maps.Keys(sender.stacks)))
-	slices.Sort(keys)
-	for _, key := range slices.Compact(keys) {
-		record := sender.Record(key)
-		if !full && !slices.ContainsFunc(record.Versions, lacked) && !record.HasSumBeyond(d.Covers) {
-			continue
-		}
-		delta, held := causal.NewDelta(key, record, d.Cover), d.Record(key).Versions
-		delta.Header = delta.Reconciled(d.Record(key).Sums, d.Cover, sender.Cover, ended)
-		for rest := record.Versions; len(rest) > versions; rest = rest[versions:] {
-			piece, last, n := causal.Delta{}, rest[versions-1].Dot, 0
-			for n < len(held) && held[n].Dot.Compare(last) <= 0 {
-				n++
-			}
-			piece, delta = delta.SplitAfter(last)
-			d.push(key, sent(piece, sender).Join(causal.Record{Versions: held[:n]}, d.Cover, sender.Cover), before)
-			held = held[n:]
-		}
-		d.push(key, sent(delta, sender).Join(causal.Record{Versions: held}, d.Cover, sender.Cover), before)
-	}
-	for _, b := range sender.baselines {
-		if !d.Covers(b.Name.Dot) {
-			d.baselines = append(d.baselines, b)
-		}
-	}
-	d.retirements = d.retirements.With(sender.retirements.Select(func(by causal.Dot) bool { return !d.Covers(by) })...)
-	for o, life := range sender.lives {
-		d.lives.Extend(o, life)
-	}
-	d.Clock.Join(sender.Clock)
-	d.Watermark.Join(sender.Watermark)
-}
-
-// sent returns a delta as it arrives.
-func sent(d causal.Delta, sender *Depot) (arrived causal.Delta) {
-	w := causal.ColumnWriter{Origins: sender.Clock.Origins()}
-	w.Add(d)
-	if err := w.Each(w.Origins, func(d *causal.Delta) error { arrived = *d; return nil }); err != nil {
-		panic(err)
-	}
-	return arrived
 }
 
 // Carried returns a context as it comes back from a client.

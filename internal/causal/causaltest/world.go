@@ -3,7 +3,6 @@ package causaltest
 import (
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -60,6 +59,7 @@ type World struct {
 	calm        bool // the watermark seldom moves, as while a member is away
 	partials    bool
 	cleanStops  bool  // most restarts end their origins first
+	slowDeltas  bool  // much happens between the steps of a state delta
 	burst       int   // the most batches that a link brings at once
 	msPerTick   int64 // with zero, a hundred steps share each stamp
 
@@ -87,7 +87,7 @@ func NewWorld(seed uint64, kind Kind, reached map[string]int) *World {
 	}
 	w.expiry, w.restores, w.wrongClocks, w.calm, w.partials = w.oneIn(2), w.oneIn(3), w.oneIn(2), w.oneIn(2), w.oneIn(2)
 	w.keys, w.msPerTick = []string{"axle", "brake"}[:1+w.IntN(2)], w.Int64N(3)
-	w.cleanStops = seed%3 == 0
+	w.cleanStops, w.slowDeltas = seed%3 == 0, seed%2 == 0
 	w.burst = []int{6, 100}[w.IntN(2)]
 	for _, key := range w.keys {
 		w.histories[key] = &History{}
@@ -143,8 +143,7 @@ func (w *World) step() (err error) {
 	case n < 52 && linked:
 		w.replay(d, peer, 1+w.IntN(w.burst))
 	case n < 59 && linked:
-		d.JoinInPieces(peer, []int{1, 2, math.MaxInt}[w.IntN(3)])
-		w.log(d, "takes a state delta from %s, to %v", peer.Origin, d.Clock)
+		w.transfer(d, peer)
 	case n < 59:
 		return nil
 	case n < 68:
@@ -314,8 +313,9 @@ func (w *World) replay(d, peer *Depot, batches int) {
 	}
 	d.Watermark.Join(peer.Watermark)
 	for _, i := range w.Perm(len(w.batches)) {
-		if b := w.batches[i]; batches > 0 && peer.Covers(b.First) && d.Readiness(b) == causal.Ready {
+		if b := w.batches[i]; batches > 0 && peer.Covers(b.First) && d.Readiness(b) == causal.Ready && !d.holdsBack(b) {
 			d.Apply(b)
+			w.count("deliveries during a state delta", d.incoming != nil)
 			batches--
 		}
 	}
@@ -391,6 +391,11 @@ func (w *World) check(d *Depot, thorough bool) error {
 
 // heal brings every depot all that any has. Nothing but values and counters may then be left.
 func (w *World) heal() error {
+	for _, d := range w.depots {
+		if d.incoming != nil {
+			d.install()
+		}
+	}
 	for range 2 {
 		for _, d := range w.depots {
 			for _, peer := range w.depots {
