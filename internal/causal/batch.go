@@ -130,11 +130,17 @@ func (b *Batch) AddEdit() *Edit {
 
 // BatchSpan reads only the first dot and the number of edits of an encoded batch.
 func BatchSpan(data []byte) (first Dot, edits int, err error) {
+	first, _, edits, err = BatchPlace(data)
+	return first, edits, err
+}
+
+// BatchPlace is BatchSpan, with the hash that the batch follows.
+func BatchPlace(data []byte) (first Dot, follows Hash, edits int, err error) {
 	r := codec.NewReader(data)
 	var b Batch
 	b.readHeader(r)
 	if edits = r.Count(1); edits == 0 {
-		return Dot{}, 0, codec.ErrMalformed
+		return Dot{}, 0, 0, codec.ErrMalformed
 	}
-	return b.First, edits, nil
+	return b.First, b.Follows, edits, nil
 }

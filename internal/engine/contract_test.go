@@ -199,15 +199,18 @@ func (b bare) stage(sender bare, key string) engine.Staged {
 	}
 }
 
-func TestAnInstallBringsRecordsAndClockTogetherWhileDeliveryWaits(t *testing.T) {
+func TestAnInstallBringsRecordsAndClockTogetherWhileItsEditsAreHeldBack(t *testing.T) {
 	sender, b := openBare(t, 1, disktest.New()), openBare(t, 2, disktest.New())
 	first := sender.write(adding(Wagon))
 	_, err := b.BeginStaging(b.Context())
 	Must(t, err)
 	_, err = b.BeginStaging(b.Context())
 	WantError(t, "a second state delta", err, engine.ErrStaging)
-	_, err = b.Deliver(b.Context(), [][]byte{first})
-	WantError(t, "a delivery", err, engine.ErrStaging)
+	_, err = b.HoldBack(b.Context(), sender.Clock())
+	Must(t, err)
+	if tally, err := b.Deliver(b.Context(), [][]byte{first}); err != nil || tally != (engine.Tally{Dropped: 1, Last: tally.Last}) {
+		t.Fatalf("an edit that the state delta brings: %+v, %v", tally, err)
+	}
 	staged := b.stage(sender, Wagon)
 	b.write(adding(Wagon))
 	before := b.Moment()

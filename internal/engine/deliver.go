@@ -15,10 +15,6 @@ import (
 	"depotledger.example/depot/internal/storage/envelope"
 )
 
-// ErrStaging says that edits are not being delivered, because a state delta is
-// on its way in (R8).
-var ErrStaging = errors.New("a state delta is being staged")
-
 // errRefused says that a batch was dropped, and would be again.
 var errRefused = errors.New("a batch is refused")
 
@@ -145,7 +141,7 @@ func (d *delivery) piece(batches []packed.Batch) error {
 		return err
 	}
 	defer eng.lock.Unlock()
-	if eng.staging.Load() {
+	if d.local && eng.staging.Load() {
 		return ErrStaging
 	}
 	if eng.writer.uncheckedBytes += size; eng.writer.uncheckedBytes >= groupBytesMax || eng.volume.WasFull() {
@@ -164,6 +160,8 @@ func (d *delivery) piece(batches []packed.Batch) error {
 		case readiness == causal.Duplicate || a.First.Origin == eng.Origin():
 			d.Duplicates += len(a.Edits)
 			d.refused = cmp.Or(eng.heads.check(&a.Batch), d.refused)
+		case eng.holdsBack(a.First):
+			d.Dropped += len(a.Edits)
 		case readiness == causal.Ready:
 			d.deliver(a)
 		case eng.parked.holds(a.First):

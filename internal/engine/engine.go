@@ -152,13 +152,14 @@ type Engine struct {
 	earlierIncarnation atomic.Pointer[Session]
 
 	staging    atomic.Bool
-	installing signal.Mutex             // is held throughout Install
-	escrowing  signal.Mutex             // is held while an escrow is taken, listed or released
-	escrows    atomic.Pointer[[]Escrow] // as they were last listed, or nil
-	installs   atomic.Uint64            // odd while a state delta is being installed
-	installed  atomic.Uint64            // the position of the last install whose entry has had to wait for room
-	dropStaged func()                   // what FinishInstall has put off
-	owesReset  bool                     // the start has emptied a remaking, of which a crash may have kept subscribers from hearing
+	heldBack   atomic.Pointer[causal.Clock] // the edits that are left to the incoming state delta, or nil
+	installing signal.Mutex                 // is held throughout Install
+	escrowing  signal.Mutex                 // is held while an escrow is taken, listed or released
+	escrows    atomic.Pointer[[]Escrow]     // as they were last listed, or nil
+	installs   atomic.Uint64                // odd while a state delta is being installed
+	installed  atomic.Uint64                // the position of the last install whose entry has had to wait for room
+	dropStaged func()                       // what FinishInstall has put off
+	owesReset  bool                         // the start has emptied a remaking, of which a crash may have kept subscribers from hearing
 
 	watermark  atomic.Pointer[causal.Clock] // never changed in place
 	putOff     atomic.Pointer[causal.Clock] // what RaiseWatermark has been given, and is yet to take

@@ -17,33 +17,6 @@ import (
 // briefFlushBytes are written in less time than a flush's syncs take, so flushing them ahead of an install would spare writers nothing.
 const briefFlushBytes = 256 << 10
 
-// BeginStaging stops the delivery of peers' edits (R8) and trimming until EndStaging, and returns the clock with which
-// to ask for a state delta. Own reads and writes go on. It returns ErrStaging if another has begun.
-func (eng *Engine) BeginStaging(ctx context.Context) (causal.Clock, error) {
-	if err := eng.lock.Lock(ctx); err != nil {
-		return nil, err
-	}
-	defer eng.lock.Unlock()
-	if err := eng.origins.Check(); err != nil {
-		return nil, err
-	} else if eng.staging.Swap(true) {
-		return nil, ErrStaging
-	}
-	return eng.askingClock(), nil
-}
-
-// ResumeStaging is BeginStaging for a state delta that an earlier incarnation began. It comes before Begin.
-func (eng *Engine) ResumeStaging() { eng.staging.Store(true) }
-
-// Staging reports whether a state delta is on its way in.
-func (eng *Engine) Staging() bool { return eng.staging.Load() }
-
-// EndStaging lets delivery and trimming go on.
-func (eng *Engine) EndStaging() {
-	eng.staging.Store(false)
-	eng.garbage.due.Send()
-}
-
 // Staged is a whole state delta, joined with this replica's records and written to tables outside the store.
 type Staged struct {
 	Tables  []string // in the order of their keys
@@ -75,7 +48,7 @@ type OwnEdits struct {
 // Install makes a state delta part of the replica in one atomic, durable step (R9). Subscribers are reset.
 func (eng *Engine) Install(ctx context.Context, s Staged) error {
 	if s.Own == nil && !eng.staging.Load() {
-		panic("install a state delta while edits are being delivered")
+		panic("install a state delta that has not been staged")
 	}
 	if err := eng.Enter(); err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/signal"
 )
@@ -133,7 +132,7 @@ func (g *Gossip) searchedFor(edits causal.Clock) bool {
 		return len(edits.Of(func(m causal.MemberID) bool { return m != g.self && !g.Reaches(m) && !g.Replica.Roster().Removed(m) })) == 0
 	}
 	g.mu.Lock()
-	paused := g.core.Phase() != protocol.Live || g.core.CatchingUp()
+	paused := !g.core.Delivers() || g.core.CatchingUp()
 	if g.mu.Unlock(); paused || !authorsInReach() {
 		return false
 	}

@@ -18,8 +18,14 @@ type deltaHost struct{ g *Gossip }
 
 func (h deltaHost) Step(e protocol.Event) { h.g.step(e) }
 
-func (h deltaHost) Deliver(batches [][]byte) (replica.Tally, error) {
-	return h.g.deliver(packed.Wrap(batches))
+func (h deltaHost) Deliver(batches []packed.Batch) (replica.Tally, error) {
+	return h.g.deliver(batches)
+}
+
+func (h deltaHost) ExpectsAny(lacking causal.Clock) bool {
+	h.g.mu.Lock()
+	defer h.g.mu.Unlock()
+	return h.g.core.ExpectsAny(lacking)
 }
 
 func (h deltaHost) Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (*transport.Conn, func(), error) {
@@ -73,7 +79,8 @@ func (h deltaHost) asker(id causal.MemberID) delta.Asker {
 	}
 	return delta.Asker{
 		Has: has, Expired: view.Expired, Removed: g.roster.Removed(id),
-		NoIncoming: heard && p.Phase == protocol.Live, Elsewhere: heard && p.DeltaFrom != 0 && p.DeltaFrom != g.self,
+		NoIncoming: heard && p.Phase == protocol.Live && p.DeltaFrom == 0,
+		Elsewhere:  heard && p.DeltaFrom != 0 && p.DeltaFrom != g.self,
 	}
 }
 

@@ -230,7 +230,7 @@ func (l *link) hearMessage(payload []byte) error {
 	})
 }
 
-// hearEdits gives a frame to the spool if there is one, and else to the replica.
+// hearEdits gives a frame to the replica, but for the edits that must wait for a state delta.
 func (l *link) hearEdits(decode decode, payload []byte) error {
 	g := l.g
 	batches, err := decode(payload)
@@ -244,12 +244,14 @@ func (l *link) hearEdits(decode decode, payload []byte) error {
 	g.mu.Lock()
 	refused, catchingUp := g.core.Refused(), g.core.CatchingUp()
 	g.mu.Unlock()
-	var spooled bool
-	if applied.Edits, spooled = g.receiver.Spool(batches); !spooled && !refused {
+	// On link 3 a spool is fed whether or not this member has expired, so nothing may be delivered ahead of the delta.
+	batches, applied.Edits = g.receiver.Spool(batches, refused || l.old != nil)
+	spooled := applied.Edits > 0
+	if (len(batches) > 0 || !spooled) && !refused {
 		var tally replica.Tally
 		tally, err = l.deliver(batches)
 		applied.Edits, applied.Duplicates, applied.Dropped =
-			tally.Delivered+tally.Duplicates, tally.Duplicates, tally.Dropped > 0
+			applied.Edits+tally.Delivered+tally.Duplicates, tally.Duplicates, tally.Dropped > 0
 		if g.beat.count(tally.Delivered); catchingUp {
 			g.Counters.ReplayEdits.Add(uint64(tally.Delivered))
 		}

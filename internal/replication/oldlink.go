@@ -11,7 +11,7 @@ import (
 func (l *link) newTranslator() *link3.Translator {
 	g := l.g
 	return link3.NewTranslator(link3.Options{
-		Replica: g.Replica, Spooled: g.receiver.Staged, Round: g.Round, Scheduler: g.Budget.Scheduler(),
+		Replica: g.Replica, Spooled: g.receiver.Spooled, Round: g.Round, Scheduler: g.Budget.Scheduler(),
 		Bandwidth: g.bandwidth, Replays: &g.oldReplays, Wake: l.toSend.Send,
 		Send: func(kind byte, parts ...[]byte) error {
 			l.turn.Lock()

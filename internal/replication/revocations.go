@@ -26,7 +26,8 @@ func (w *writer) queueRevoked(now time.Time) {
 	w.revokedAt = now
 	g, members, untold := w.g, w.g.Replica.Roster(), w.untoldRevoked
 	g.mu.Lock()
-	paused := g.core.Phase() != protocol.Live || g.core.CatchingUp() || g.core.Peer(w.conn.Peer).Phase != protocol.Live
+	peer := g.core.Peer(w.conn.Peer)
+	paused := !g.core.Delivers() || g.core.CatchingUp() || peer.Phase != protocol.Live || peer.DeltaFrom != 0
 	g.mu.Unlock()
 	if behind := paused || w.toldOwes; behind || members != w.reviewed {
 		for _, id := range members.Revocations() {

@@ -37,9 +37,8 @@ const (
 // ErrNoRoom says that a state delta would not fit on the disk.
 var ErrNoRoom = errors.New("the transfer would not fit on this disk")
 
-// An IncomingDelta is a state delta on its way in. While it exists the replica delivers
-// no edits from peers (R8) and leaves its trimming queue alone; its own reads
-// and writes go on.
+// An IncomingDelta is a state delta on its way in. While it exists the replica delivers none of the edits that it
+// brings (R8), and leaves its trimming queue alone. Reads, writes and the delivery of all other edits go on.
 // One goroutine at a time may use it.
 type IncomingDelta struct {
 	IncomingState
@@ -47,7 +46,7 @@ type IncomingDelta struct {
 	transfers *Transfers
 	origins   []causal.Origin          // of the Offer's clock, in order
 	sender    causal.Clock             // that clock with its retired origins, once offered has worked it out
-	ended     func(causal.Origin) bool // by either clock, once reconcile has worked that out
+	ended     func(causal.Origin) bool // by either clock, once reconcile has worked that out for the chunk
 	asking    atomic.Bool              // no offer has been accepted yet
 
 	// The chunk being written. All of it is lost in a crash, and sent again.
@@ -119,7 +118,7 @@ func (t *Transfers) Close() {
 	}
 }
 
-// BeginIncoming stops delivery, and notes what to ask sender for. The incoming delta must
+// BeginIncoming notes what to ask sender for. The incoming delta must
 // then be installed or discarded.
 func (t *Transfers) BeginIncoming(ctx context.Context, sender causal.MemberID, full bool) (*IncomingDelta, error) {
 	clock, err := t.eng.BeginStaging(ctx)
@@ -138,17 +137,35 @@ func (t *Transfers) endIncoming() {
 	t.eng.EndStaging()
 }
 
+// HoldBack stops the delivery of all that the sender has, before its offer is known.
+func (s *IncomingDelta) HoldBack(ctx context.Context, senderHas causal.Clock) error {
+	_, err := s.eng.HoldBack(ctx, senderHas)
+	return err
+}
+
+// CheckRoom returns ErrNoRoom if what is offered would not fit.
+func (s *IncomingDelta) CheckRoom(offer Offer) error {
+	if bytes, room := max(offer.Bytes, s.transfers.bytesAtLeast()), s.eng.Volume().Room(); bytes >= room {
+		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, bytes, room)
+	}
+	return nil
+}
+
 // Accept takes the sender's offer. From here on the incoming delta outlives a restart.
-func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) error {
+// The Ask then has the replica's present clock, which stays as it is wherever the offer's is ahead.
+func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) (err error) {
 	s.Offer = offer
+	if s.Ask.Clock, err = s.eng.HoldBack(ctx, s.offered()); err != nil {
+		return err
+	}
 	if _, enough, err := s.Named(); err != nil {
 		return err
 	} else if !enough {
 		offer.Full = true
 	}
 	offer.Bytes = max(offer.Bytes, s.transfers.bytesAtLeast())
-	if room := s.eng.Volume().Room(); offer.Bytes >= room {
-		return fmt.Errorf("%w: it needs %d bytes, and %d are free", ErrNoRoom, offer.Bytes, room)
+	if err := s.CheckRoom(offer); err != nil {
+		return err
 	}
 	// After a crash the clock must still be the one that was asked with.
 	if _, err := s.eng.DurableClock(ctx); err != nil {
@@ -307,10 +324,10 @@ func (s *IncomingDelta) reconcile(d *causal.Delta, held causal.Counts, own causa
 	if len(d.Sums)+len(held) == 0 {
 		return
 	}
-	if s.ended == nil { // no end is delivered before the install, but the present origin may make its own
-		present, mine := s.eng.Origin(), s.eng.Frontier()
+	if s.ended == nil { // no earlier than the chunk's records, which may have dropped the sums of any end before then
+		mine := s.eng.Frontier()
 		theirs := causal.Frontier{Lives: s.Offer.Lives, Retirements: mine.Retirements.With(s.Offer.Retirements...)}
-		s.ended = func(o causal.Origin) bool { return o == present || mine.HasEnded(o) || theirs.HasEnded(o) }
+		s.ended = func(o causal.Origin) bool { return mine.HasEnded(o) || theirs.HasEnded(o) }
 	}
 	d.Header = d.Header.Reconciled(held, own, causal.Cover{Clock: s.offered()}, s.ended)
 }
@@ -364,7 +381,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 		return nil
 	}
 	s.held, s.joining, s.origins = s.eng.Store().SoundRecords(keyAfter(s.Through)), false, s.Offer.Clock.Origins()
-	s.pace = s.eng.Options().Budget.Scheduler().Copy()
+	s.pace, s.ended = s.eng.Options().Budget.Scheduler().Copy(), nil
 	// The chunk removes only what these records hold, so a crash must not undo a write in them.
 	if err := s.eng.Log().Sync(s.eng.Context(), s.eng.Log().Head()); err != nil {
 		return s.eng.Explain(err)
@@ -412,7 +429,7 @@ func (s *IncomingDelta) release() {
 	s.table, s.held = nil, nil
 }
 
-// Discard throws the incoming delta away, and lets delivery go on.
+// Discard throws the incoming delta away, and lets its edits be delivered.
 func (s *IncomingDelta) Discard() error {
 	eng := s.eng
 	if err := eng.Enter(); err != nil {

@@ -73,20 +73,26 @@ func TestAWatchHearsOfAnInstallThatADiskErrorCutShort(t *testing.T) {
 	}
 }
 
-func TestDuringATransferWritesGoOnAndDeliveryWaits(t *testing.T) {
+func TestDuringATransferOnlyTheEditsThatItBringsWait(t *testing.T) {
 	asker, sender := diverged(t)
 	incoming, parts := asker.Ask(sender)
 	Must(t, incoming.Add(parts[0]))
 
-	_, err := asker.Deliver(t.Context(), sender.Batches(1))
-	WantError(t, "a delivery", err, engine.ErrStaging)
-	_, err = asker.Transfers().BeginIncoming(t.Context(), 3, false)
+	if tally := asker.Replay(sender); tally.Delivered > 0 {
+		t.Fatalf("edits that the snapshot covers: %+v", tally)
+	}
+	third := NewDepot(t, 3)
+	third.Put("third", "live", causal.Context{})
+	asker.Replay(third)
+	asker.Want("third", "live")
+	_, err := asker.Transfers().BeginIncoming(t.Context(), 3, false)
 	WantError(t, "a second transfer", err, engine.ErrStaging)
 	wantBefore(asker)
 	asker.Put("changed", "carried here meanwhile", sender.MustGet("changed").Context)
 
 	asker.Finish(parts)
 	asker.Want("changed", "carried here meanwhile", "offline")
+	asker.Want("third", "live")
 }
 
 func TestAnIncomingDeltaResumesFromItsLastChunkAfterACrash(t *testing.T) {

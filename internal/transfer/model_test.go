@@ -419,7 +419,7 @@ func (w *transferWorld) strand(i int) {
 func (w *transferWorld) deliver(i int) {
 	d, from := w.depots[i], w.depots[w.any()].Whole()
 	if d.Transfers().Incoming() != nil {
-		return
+		w.reached["deliveries during a transfer"]++
 	}
 	left, only, has := 1+w.IntN(20), causal.MemberID(w.IntN(2)*(1+w.any())), d.Whole()
 	for _, b := range w.model {
@@ -479,6 +479,10 @@ func (w *transferWorld) local(i int) {
 		w.log("%d compacts", i)
 	case 6:
 		w.sweep(i)
+	case 7, 8:
+		if !w.still {
+			w.deliver(i)
+		}
 	default:
 		w.write(i)
 	}

@@ -32,7 +32,7 @@ func (t *Transfers) Recover() error {
 	if err != nil && !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	eng.ResumeStaging()
+	eng.ResumeStaging(s.offered())
 	t.incoming.Store(s)
 	return t.discardInstalled(s)
 }
@@ -71,8 +71,9 @@ func (t *Transfers) DiscardForeign() error {
 		return held
 	}
 	ours := holds(s.AcceptedAt) && (s.Chunks == 0 || holds(s.StagedAt))
+	asked, offered := eng.Origins().With(s.Ask.Clock), s.offered()
 	for origin, counter := range eng.Clock() {
-		ours = ours && (origin.Member() == eng.Options().Member || counter <= eng.Origins().With(s.Ask.Clock).Last(origin)) // R8
+		ours = ours && (origin.Member() == eng.Options().Member || min(counter, offered[origin]) <= asked.Last(origin)) // R8
 	}
 	if ours {
 		return nil

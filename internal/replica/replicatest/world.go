@@ -132,7 +132,7 @@ func (w *World) Draw(t *rapid.T) int { return rapid.IntRange(0, len(w.Depots)-1)
 
 func (w *World) Deliver(t *rapid.T) {
 	d := w.Depots[w.Draw(t)]
-	if len(w.Model) == 0 || d.Transfers().Incoming() != nil {
+	if len(w.Model) == 0 {
 		t.Skip()
 	}
 	for _, b := range rapid.SliceOfN(rapid.SampledFrom(w.Model), 1, 8).Draw(t, "batches") {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
-	"depotledger.example/depot/internal/replication/fork"
 	"depotledger.example/depot/internal/replication/progress"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
@@ -45,7 +45,9 @@ type Host interface {
 	HasLinkOtherThan(causal.MemberID) bool
 	// Shunned reports whether a member is removed, or is said to be.
 	Shunned(causal.MemberID) bool
-	Deliver(batches [][]byte) (replica.Tally, error)
+	// ExpectsAny reports whether the links may bring any of some edits that the replica lacks.
+	ExpectsAny(lacking causal.Clock) bool
+	Deliver([]packed.Batch) (replica.Tally, error)
 	Step(protocol.Event)
 	// Installed is told that the incoming delta has become part of the replica.
 	Installed(full bool)
@@ -64,10 +66,16 @@ type Receiver struct {
 	host   Host
 	shown  atomic.Pointer[Progress]
 	noRoom atomic.Pointer[error]
-	spool  atomic.Pointer[spool] // while it takes more
-	staged atomic.Pointer[spool] // and afterwards, as much of it as was delivered
+	// receiving is set throughout Receive.
+	receiving atomic.Bool
+	// spooling is held to open or close the spool, and to tell the protocol of it.
+	spooling signal.Mutex
+	spool    atomic.Pointer[spool]
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// offered is the incoming delta's clock, and delivered what earlier ones and their spools have brought.
+	offered, delivered causal.Clock
+
 	senders  *progress.Senders
 	watchdog *watchdog
 }
@@ -76,30 +84,51 @@ type Receiver struct {
 func NewReceiver(opts Options, host Host) *Receiver {
 	removeSpool(opts.Replica.Volume())
 	r := &Receiver{Options: opts, host: host, senders: progress.NewSenders(opts.Round, opts.Rate)}
+	r.spooling, r.delivered = signal.NewMutex(), causal.Clock{}
 	r.noteNoRoom(nil)
 	if incoming := opts.Replica.Transfers().Incoming(); incoming != nil {
-		r.staged.Store(&spool{has: incoming.Offer.Clock})
+		r.offered = incoming.Offer.Clock
 	}
 	return r
 }
 
-// Staged returns the clock that the incoming delta and its spool would bring, or that the last have brought, synced or not.
+// Staged returns the clock that the incoming delta and the spool would bring, or have brought, synced or not.
 func (r *Receiver) Staged() causal.Clock {
-	if s := r.staged.Load(); s != nil {
-		return s.clock()
+	staged := r.Spooled() // first, since an origin is noted as delivered before it leaves the spool
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	staged.Join(r.offered)
+	staged.Join(r.delivered)
+	return staged
+}
+
+// noteDelivered returns what the replica has had of Staged, and keeps that there. It comes before any is withdrawn.
+func (r *Receiver) noteDelivered() causal.Clock {
+	delivered, has := r.Staged(), r.Replica.Origins().With(r.Replica.Clock())
+	for origin, counter := range delivered {
+		delivered[origin] = min(counter, has.Last(origin))
 	}
-	return causal.Clock{}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.delivered.Join(delivered)
+	return delivered
 }
 
-// unstage withdraws the staged edits that were not delivered.
-func (r *Receiver) unstage() {
-	delivered := r.Staged()
-	delivered.Meet(r.Replica.Clock())
-	r.staged.Store(&spool{has: delivered})
+func (r *Receiver) setOffered(clock causal.Clock) {
+	r.noteDelivered()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.offered = clock
 }
 
-// Progress returns nil if no state delta is on its way.
-func (r *Receiver) Progress() *Progress { return r.shown.Load() }
+// Progress returns nil if no state delta is on its way, and no spool is being delivered.
+func (r *Receiver) Progress() *Progress {
+	p := r.shown.Load()
+	if s := r.spool.Load(); p == nil && s != nil {
+		return s.shown.Load()
+	}
+	return p
+}
 
 // NoRoom returns why the last state delta was not taken, if it would not fit.
 func (r *Receiver) NoRoom() error { return *r.noRoom.Load() }
@@ -113,6 +142,7 @@ func (r *Receiver) noteNoRoom(err error) {
 
 // Receive resumes the replica's incoming delta, or else asks for a new state delta. It ends with protocol.DeltaEnded.
 func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
+	r.receiving.Store(true)
 	var in *inbound
 	var err error
 	incoming := r.Replica.Transfers().Incoming()
@@ -127,6 +157,7 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	if r.shown.Store(nil); err != nil {
 		r.Logger.Debug("no state delta", "from", r.name(start.Peer), "error", err)
 	}
+	r.receiving.Store(false)
 	r.host.Step(protocol.DeltaEnded{
 		Sender: start.Peer, Speed: r.unfollow(start.Peer, false),
 		Failed: err != nil, Busy: errors.Is(err, wire.RefusedBusy), HasIncoming: r.Replica.Transfers().Incoming() != nil,
@@ -136,7 +167,7 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 
 func (r *Receiver) name(id causal.MemberID) string { return r.Replica.Roster().Name(id) }
 
-// beginTransfer stops delivery only once the peer has said that it is free.
+// beginTransfer asks a peer for a state delta, and accepts its offer.
 func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta) (*replica.IncomingDelta, *inbound, error) {
 	peer, kind := start.Peer, wire.KindTransfer
 	if start.Full {
@@ -152,18 +183,21 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 		return nil, nil, err
 	}
 	incoming.Ask.TakeHoles = start.TakeHoles
-	r.host.Step(protocol.DeltaBegan{})
+	r.host.Step(protocol.DeltaAsked{Sender: peer})
 	r.follow(in.Conn, 0)
 	var offer replica.Offer
 	if err = in.ask(incoming.Ask, ""); err == nil {
 		// Either may have gained another branch since their link began, and a state delta would hide that.
-		_, err = r.Guard.Meet(ctx, in.Conn, fork.Asker)
+		err = r.Guard.MeetSender(ctx, in.Conn, func(senderHas causal.Clock) error {
+			r.awaitLiveEdits(ctx, senderHas)
+			return incoming.HoldBack(ctx, senderHas)
+		})
 	}
 	if err == nil {
 		offer, err = in.hearOffer()
 	}
 	if err == nil {
-		err = incoming.Accept(ctx, offer)
+		err = r.accept(ctx, incoming, offer)
 	}
 	if err != nil {
 		in.hangUp()
@@ -171,6 +205,31 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 	}
 	r.Logger.Info("receiving a state delta", "from", r.name(peer), "full", offer.Full, "bytes", offer.Bytes, "holes", len(offer.Holes))
 	return incoming, in, nil
+}
+
+// accept begins to spool before it takes an offer. That takes several syncs, and a short log may turn over meanwhile.
+func (r *Receiver) accept(ctx context.Context, incoming *replica.IncomingDelta, offer replica.Offer) error {
+	if err := incoming.CheckRoom(offer); err != nil {
+		return err
+	}
+	spool := r.spoolBehind(ctx, incoming.Sender, offer.Clock)
+	err := incoming.Accept(ctx, offer)
+	if err != nil {
+		r.closeSpool(spool)
+	}
+	return err
+}
+
+// awaitLiveEdits gives the links a round to bring the edits that the sender has had a moment sooner than this member.
+// An origin in which the snapshot is ahead by even one edit shows nothing more until the install (R8).
+func (r *Receiver) awaitLiveEdits(ctx context.Context, senderHas causal.Clock) {
+	const looks = 16
+	for range looks {
+		lacking := r.Replica.Origins().With(r.Replica.Clock()).Lacking(senderHas)
+		if !r.host.ExpectsAny(lacking) || !signal.Sleep(ctx, r.Round/looks) {
+			return
+		}
+	}
 }
 
 func (r *Receiver) callSender(ctx context.Context, peer causal.MemberID, kind byte, snapshot string) (*inbound, error) {
@@ -218,13 +277,12 @@ func (in *inbound) hearOffer() (replica.Offer, error) {
 	return parseOffer(payload)
 }
 
-// finishTransfer fills an incoming delta and installs it, or throws it away. Meanwhile it
-// spools newer edits, so as to finish nearly current (R8).
+// finishTransfer fills an incoming delta and installs it, or throws it away. Meanwhile the edits that must wait for it
+// are spooled.
 func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.IncomingDelta, in *inbound) error {
-	spool := r.startSpool(ctx, incoming.Sender, incoming.Offer.Clock)
-	defer r.closeSpool(spool)
-	r.staged.Store(spool)
-	defer r.unstage()
+	r.setOffered(incoming.Offer.Clock)
+	defer r.setOffered(nil)
+	spool := r.spoolBehind(ctx, incoming.Sender, incoming.Offer.Clock)
 
 	in, err := r.fillIncoming(ctx, incoming, in)
 	if in != nil {
@@ -232,6 +290,9 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 	}
 	if err == nil {
 		err = incoming.Install(ctx)
+	}
+	if err != nil {
+		defer r.closeSpool(spool)
 	}
 	// A node that stops interrupts its replica first.
 	if ctx.Err() != nil && err != nil || errors.Is(err, replica.ErrClosed) {
@@ -246,12 +307,13 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 	}
 	r.unfollow(incoming.Sender, true)
 	r.host.Installed(incoming.Offer.Full)
+	spool.noteInstalled()
 	if in != nil {
 		// Only now, or the sender could trim past a slow install. Without it the snapshot is only kept for longer.
 		_ = in.Send(wire.KindDone, nil)
 	}
 	r.Logger.Info("installed a state delta", "from", r.name(incoming.Sender), "full", incoming.Offer.Full)
-	return r.drain(spool, incoming.Sender)
+	return nil
 }
 
 // fillIncoming receives parts until the incoming delta is complete, calling the sender again

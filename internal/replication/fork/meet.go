@@ -40,13 +40,15 @@ type meeting struct {
 	ctx  context.Context
 	conn *transport.Conn
 	role Role
+	// holdBack is set for an asker.
+	holdBack func(senderHas causal.Clock) error
 
 	own, peer     hello
 	given, gotten verdict
 }
 
 // Meet compares heads with the peer on a new connection. If that may go on, it returns the clock that both ends have.
-// An asker must have stopped delivery, and a sender have taken its snapshot, so that neither can gain a branch afterwards.
+// A sender must have taken its snapshot, so that this cannot gain a branch afterwards.
 func (g *Guard) Meet(ctx context.Context, conn *transport.Conn, role Role) (common causal.Clock, err error) {
 	common, _, err = g.MeetWith(ctx, conn, role, nil)
 	return common, err
@@ -54,11 +56,28 @@ func (g *Guard) Meet(ctx context.Context, conn *transport.Conn, role Role) (comm
 
 // MeetWith is Meet, and also exchanges notes. Release 2.0 refuses a note, so only a peer that has asked may be given one.
 func (g *Guard) MeetWith(ctx context.Context, conn *transport.Conn, role Role, note []byte) (common causal.Clock, peerNote []byte, _ error) {
-	m := &meeting{Guard: g, ctx: ctx, conn: conn, role: role}
-	m.own = hello{g.Replica.Heads().Of(g.Replica.Clock()), g.questions(conn.Peer), note}
-	steps := []func() error{m.sendHello, m.hearHello, m.hearVerdict, m.sendVerdict, m.conclude}
-	if role == Caller || role == Asker {
-		steps = []func() error{m.hearHello, m.sendHello, m.sendVerdict, m.hearVerdict, m.conclude}
+	return (&meeting{Guard: g, ctx: ctx, conn: conn, role: role}).run(note)
+}
+
+// MeetSender is Meet for the asker of a state delta. Once holdBack has returned, the replica must deliver none of the
+// edits that the sender has, so that it cannot gain another branch of those.
+func (g *Guard) MeetSender(ctx context.Context, conn *transport.Conn, holdBack func(senderHas causal.Clock) error) error {
+	_, _, err := (&meeting{Guard: g, ctx: ctx, conn: conn, role: Asker, holdBack: holdBack}).run(nil)
+	return err
+}
+
+func (m *meeting) run(note []byte) (common causal.Clock, peerNote []byte, _ error) {
+	takeHeads := func() error {
+		m.own = hello{m.Replica.Heads().Of(m.Replica.Clock()), m.questions(m.conn.Peer), note}
+		return nil
+	}
+	steps := []func() error{takeHeads, m.sendHello, m.hearHello, m.hearVerdict, m.sendVerdict, m.conclude}
+	switch m.role {
+	case Caller:
+		steps = []func() error{takeHeads, m.hearHello, m.sendHello, m.sendVerdict, m.hearVerdict, m.conclude}
+	case Asker:
+		holdBack := func() error { return m.holdBack(clockOf(m.peer.heads)) }
+		steps = []func() error{m.hearHello, holdBack, takeHeads, m.sendHello, m.sendVerdict, m.hearVerdict, m.conclude}
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {

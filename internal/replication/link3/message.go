@@ -50,6 +50,8 @@ type grant struct {
 
 func phaseOf(s protocol.Status) uint64 {
 	switch {
+	case s.DeltaFrom != 0 && s.Phase != protocol.Halted:
+		return receivingDelta
 	case s.Phase != protocol.Live:
 		return refused + uint64(s.Phase-protocol.Refused)
 	case s.Behind:

@@ -80,9 +80,12 @@ type Translator struct {
 	// them all, and with stale it must be told again where to begin.
 	interests  map[causal.MemberID]protocol.Interest
 	gap, stale bool
-	starved    bool          // the peer's log lacks some of what follows the spool
-	asked      *subscription // nil unless it is under way
-	lastID     uint64
+	// spooling and receiving are as in this member's last status. The peer pushes nothing to one that is receiving.
+	spooling, receiving bool
+
+	starved bool          // the peer's log lacks some of what follows the spool
+	asked   *subscription // nil unless it is under way
+	lastID  uint64
 	// next is what the next message adds to the protocol's.
 	next message
 }
@@ -171,10 +174,13 @@ func (t *Translator) Translate(ctx context.Context, out *protocol.Outbound) {
 	t.served, t.next = message{}, message{}
 	out.Survey, out.Paused = nil, out.Paused || t.heard.phase == catchingUp
 	m := &out.Message
+	t.stale, t.spooling = t.stale || t.spooling != m.Spooling || t.receiving && m.DeltaFrom == 0, m.Spooling
+	t.receiving = m.DeltaFrom != 0
 	t.restate(m)
 	t.starved = t.starved && m.Spooling
-	switch wanted := len(t.interests) > 0 && (m.Spooling || m.Phase == protocol.Live); {
-	case t.asked != nil && (t.asked.endless() != m.Spooling || !m.Spooling && m.Phase != protocol.Live):
+	takes := m.Spooling || m.Phase == protocol.Live && !t.receiving
+	switch wanted := len(t.interests) > 0 && takes; {
+	case t.asked != nil && (t.asked.endless() != m.Spooling || !takes):
 		t.asked, t.next.grant.cancel = nil, true
 		t.Replays.release(t)
 	case t.asked == nil && wanted && m.Spooling && !t.starved && t.Replays.claim(t):
@@ -183,6 +189,7 @@ func (t *Translator) Translate(ctx context.Context, out *protocol.Outbound) {
 		t.ask(subscription{from: from, whole: true})
 	case t.gap && t.asked == nil && wanted && !m.Spooling && !m.NoReplay && t.Replays.claim(t):
 		from := t.Replica.Clock()
+		from.Join(t.Spooled())
 		if until := t.Replica.Origins().With(from).Lacking(t.peer); len(until) > 0 {
 			t.ask(subscription{from: from, until: until})
 		} else {
@@ -226,6 +233,7 @@ func (t *Translator) restate(m *protocol.Message) {
 	m.Interests = slices.DeleteFunc(m.Interests, isMigrators)
 	from := t.Replica.ClockOf(func(member causal.MemberID) bool { return told[member] && t.interests[member].Edits })
 	from.Join(causal.ClockOf(m.From))
+	from.Join(t.Spooled().Of(func(member causal.MemberID) bool { return told[member] }))
 	m.From = from.Dots()
 }
 

@@ -1,5 +1,5 @@
 // Package progress decides when to leave the sender of a state delta for another. The
-// asker delivers nothing meanwhile (R8), so one hung or slow sender would freeze it.
+// edits that it brings can come no other way meanwhile (R8), so one hung or slow sender would keep them out.
 // Only progress keeps a transfer alive, and pings do not. It does no I/O, and is told the time.
 package progress
 

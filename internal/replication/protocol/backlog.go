@@ -55,7 +55,7 @@ func (c *Core) findBacklog(l *link, clock causal.Clock) {
 			until[origin] = counter
 		}
 	}
-	if clock.Lacks(until) <= c.BacklogEdits || c.behind() || !c.delivers() {
+	if clock.Lacks(until) <= c.BacklogEdits || c.behind() || !c.Delivers() {
 		return
 	}
 	all, sizes := clock.Lacks(until), map[causal.MemberID]uint64{}

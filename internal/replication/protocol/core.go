@@ -87,12 +87,14 @@ type Core struct {
 	arrears arrears
 	moves   moves
 	repair  repair
+	spool   spool
 }
 
 // New returns the Core of a member that has just started. Its first event must be Members.
 func New(config Config) *Core {
 	c := &Core{Config: config, rand: rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))}
 	c.standing.joining, c.moves = true, moves{c: c, active: map[causal.MemberID]move{}}
+	c.Replica = withSpool{config.Replica, &c.spool}
 	c.routes = NewRoutes(c.Self, c.routeChanged)
 	c.dialer, c.load, c.outlet = dialer{c: c}, load{c: c}, outlet{c: c}
 	c.arrears = arrears{c: c}
@@ -124,6 +126,8 @@ func (c *Core) Step(now time.Time, event Event) {
 		if l := c.link(e.Peer); l != nil {
 			c.receive(l, &e.Message)
 		}
+	case Spooling:
+		c.stepSpool(e)
 	case Halt:
 		c.halted = true
 	case Tick:
@@ -195,6 +199,7 @@ func (c *Core) tick(e Tick) {
 		}
 	}
 	c.crawling = len(e.Crawling)
+	e.Blocked = c.unspooled(e.Blocked)
 	c.hedges.tick(e.Blocked)
 	for _, b := range e.Blocked {
 		if l := c.link(c.source(b.For.Origin.Member())); l != nil && l.acks.parkedEdits > 0 {
@@ -207,6 +212,7 @@ func (c *Core) tick(e Tick) {
 	c.lookAt = c.now.Add(c.Round / looksPerRound)
 	c.load.judge()
 	c.countBehind()
+	c.priceSpool()
 	if e.Traffic != nil {
 		c.outlet.look(e.Traffic)
 	}

@@ -161,9 +161,6 @@ func (c *Core) NoteOwes(peer causal.MemberID, owes bool) {
 
 // limitsFor returns what a link may send to this member.
 func (c *Core) limitsFor(l *link) Limits {
-	if c.repair.spooling() { // which has room for everything, in any order
-		return Limits{NoReplay: c.status.NoReplay}
-	}
 	return Limits{Room: c.room(), Pace: l.backlog.pace(), NoReplay: c.status.NoReplay}
 }
 
@@ -214,7 +211,7 @@ func (c *Core) remind(l *link) {
 // takeAcks tells the peer what has been read, and what has been delivered or parked of the members that it sends.
 func (c *Core) takeAcks(l *link, m *Message) {
 	a := &l.acks
-	if !a.due || c.repair.spooling() {
+	if !a.due {
 		return
 	}
 	sends := make([]causal.MemberID, 0, len(l.subscribed))

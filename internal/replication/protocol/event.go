@@ -72,13 +72,20 @@ type (
 		Received uint64
 	}
 
-	// DeltaBegan says that an incoming delta exists, so that no edit can be delivered (R8).
-	DeltaBegan struct{}
+	// DeltaAsked says that a peer has agreed to make an offer.
+	DeltaAsked struct{ Sender causal.MemberID }
 
-	// Spooling says that a spool wants the edits that follow its clock. With a nil Clock it wants no more.
+	// DeltaBegan says that an incoming delta exists, so that the edits which it brings cannot be delivered (R8).
+	DeltaBegan struct{ Sender causal.MemberID }
+
+	// Spooling describes the spool, or with a nil Clock says that there is none.
 	Spooling struct {
-		Clock  func() causal.Clock
-		Sender causal.MemberID // of the state delta
+		// Clock returns the spool's origins, each with the last edit that need not be sent again.
+		Clock func() causal.Clock
+		// Full says that it takes no more edits.
+		Full bool
+		// Moved has the origins in which the member has just skipped ahead to a snapshot, or has lost what was spooled.
+		Moved causal.Clock
 	}
 
 	// DeltaInstalled says that the incoming delta has become part of the replica (R9).
@@ -87,7 +94,7 @@ type (
 		Wall time.Time
 	}
 
-	// DeltaEnded answers each StartDelta, once it has failed or its spool is delivered.
+	// DeltaEnded answers each StartDelta, once it has failed or is installed.
 	DeltaEnded struct {
 		Sender causal.MemberID
 		// Speed is the bytes a second that it gave, if it was ever left for being slow, and else infinite.
@@ -121,6 +128,7 @@ func (Applied) event()        {}
 func (Halt) event()           {}
 func (Tick) event()           {}
 func (Round) event()          {}
+func (DeltaAsked) event()     {}
 func (DeltaBegan) event()     {}
 func (Spooling) event()       {}
 func (DeltaInstalled) event() {}

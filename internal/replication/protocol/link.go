@@ -153,7 +153,7 @@ func (c *Core) receive(l *link, m *Message) {
 	if c.Tracker.DeclaredExpired() {
 		c.refuse(l.watermark)
 	}
-	if s := c.standing; l.owes && s.joining && !s.lagging && c.delivers() { // what it missed is more than comes at once
+	if s := c.standing; l.owes && s.joining && !s.lagging && c.Delivers() { // what it missed is more than comes at once
 		c.lagBehind(l)
 	}
 	if m.Receipt != nil {
@@ -196,7 +196,7 @@ func (l *link) slow(now time.Time) bool { return now.Before(l.slowUntil) }
 func (c *Core) priceLink(l *link) {
 	var cost Cost
 	// The line from the sender of a state delta is full of that. No link of a thin line is faster than another.
-	if l.quiet || l.peer == c.repair.delta.sender || l.slow(c.now) && !l.status.Thin && !c.outlet.thin() {
+	if l.quiet || c.repair.delta.staged && l.peer == c.repair.delta.sender || l.slow(c.now) && !l.status.Thin && !c.outlet.thin() {
 		cost.Link = c.Detour
 	}
 	if l.status.Spare && c.now.Sub(l.sparedAt) < c.SpareWait {

@@ -51,7 +51,7 @@ type Message struct {
 // A Status is the part of a member's state that is in all its messages.
 type Status struct {
 	Phase Phase
-	// Behind says that it is a poor relay for now, and Spooling that it takes edits though it may not deliver them.
+	// Behind says that it is a poor relay for now, and Spooling that it keeps the edits that wait for its state delta.
 	Behind, Spooling bool
 	Limits
 	Ready bool // as in NodeState
@@ -121,10 +121,7 @@ func (m *Message) Append(b []byte, clocks *abridge.Abridger) []byte {
 			flags |= 1 << i
 		}
 	}
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Phase), flags), m.Received)
-	if m.Phase == ReceivingDelta {
-		b = codec.AppendUint(b, m.DeltaFrom)
-	}
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Phase), flags), m.Received), m.DeltaFrom)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Load), m.Serving), m.SentAt.Milliseconds())
 	if b = codec.AppendBool(b, m.Summary != nil); m.Summary != nil {
 		b = codec.AppendUint(clocks.Append(clocks.Append(b, m.Summary.Clock), m.Summary.Watermark), m.Summary.Reported)
@@ -151,9 +148,7 @@ func ParseMessage(payload []byte, clocks *abridge.Abridger) (m Message, err erro
 	for i, set := range m.flags() {
 		*set = flags&(1<<i) != 0
 	}
-	if m.Received = r.Uint(); m.Phase == ReceivingDelta {
-		m.DeltaFrom = causal.MemberID(r.Uint())
-	}
+	m.Received, m.DeltaFrom = r.Uint(), causal.MemberID(r.Uint())
 	m.Load, m.Serving = Load(min(r.Uint(), uint64(Saturated))), uint8(r.Uint())
 	m.SentAt = time.Duration(r.Uint()&(1<<40-1)) * time.Millisecond
 	if r.Bool() {

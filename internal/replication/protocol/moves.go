@@ -37,16 +37,11 @@ func (c *Core) source(member causal.MemberID) causal.MemberID {
 	return route.Via
 }
 
-// delivers reports whether edits from peers are delivered as they come, and takesEdits whether they are kept at all.
-func (c *Core) delivers() bool   { return c.Phase() == Live && !c.repair.spooling() }
-func (c *Core) takesEdits() bool { return c.Phase() == Live || c.repair.spooling() }
-
 // received returns the clock, and the edits that are parked behind it or spooled.
 func (c *Core) received() causal.Clock {
-	parked, has := c.Replica.Parked(), c.repair.clock()
-	if has.Join(parked); c.repair.spooling() {
-		has.Join(c.repair.delta.spooled())
-	}
+	spooled, parked, has := c.spool.has(), c.Replica.Parked(), c.repair.clock()
+	has.Join(parked)
+	has.Join(spooled)
 	return has
 }
 
@@ -160,7 +155,7 @@ func (m *moves) move(origin causal.Origin, has, wants uint64) bool {
 	})
 	holders := slices.DeleteFunc(slices.Clone(ahead), func(l *link) bool { return l.short[origin] > has })
 	if len(holders) == 0 {
-		if m.end(member); len(ahead) > 0 && c.delivers() && !m.mayYetCome(origin, has) {
+		if m.end(member); len(ahead) > 0 && c.Delivers() && !m.mayYetCome(origin, has) {
 			c.repair.stranded.Raise(causal.Dot{Origin: origin, Counter: has + 1})
 		}
 		return false
@@ -172,7 +167,7 @@ func (m *moves) move(origin causal.Origin, has, wants uint64) bool {
 	if via == current && current.working(c.now, c.Round) {
 		return false // nobody else can help
 	}
-	if c.delivers() && !c.CatchingUp() {
+	if c.Delivers() && !c.CatchingUp() {
 		c.ready.Replays, m.edits = c.ready.Replays+1, 0
 	}
 	mv := move{via: via.peer, until: via.ahead.OfMember(member)}

@@ -215,8 +215,8 @@ func TestASpoolIsFedByTheSameCursorsWhichMoveIfALogFallsShort(t *testing.T) {
 	r, spooled := relayed(t), causal.Clock{originsEdits: 100}
 	r.ahead(near, 500)
 	r.ahead(far, 500)
-	r.step(DeltaBegan{})
-	r.step(Spooling{Sender: 4, Clock: spooled.Clone})
+	r.step(DeltaBegan{Sender: 4})
+	r.step(Spooling{Clock: spooled.Clone, Moved: spooled})
 	fedBy := func(peer causal.MemberID) {
 		t.Helper()
 		if told := r.told[peer]; r.sourceOf(origin) != peer || !told.Spooling ||
@@ -229,17 +229,16 @@ func TestASpoolIsFedByTheSameCursorsWhichMoveIfALogFallsShort(t *testing.T) {
 	fedBy(far)
 	r.clock[originsEdits] = 80 // the spool has not been delivered
 	r.step(DeltaInstalled{})
-	if r.step(Spooling{}); r.told[far].Spooling || !slices.Equal(r.told[far].From, r.clock.Dots()) {
+	if r.step(Spooling{Moved: spooled}); r.told[far].Spooling || !slices.Equal(r.told[far].From, r.clock.Dots()) {
 		t.Errorf("without a spool, it says %+v", r.told[far])
 	}
 }
 
 func TestTheSpoolIsFedByAnotherPeerThanTheSender(t *testing.T) {
 	r := relayed(t)
-	r.step(DeltaBegan{})
-	if r.step(Spooling{Sender: near, Clock: r.clock.Clone}); r.sourceOf(origin) != far ||
-		r.told[far].Limits != (Limits{}) {
-		t.Errorf("it takes the edits from %d, within %+v", r.sourceOf(origin), r.told[far].Limits)
+	r.step(Spooling{Clock: r.clock.Clone})
+	if r.step(DeltaBegan{Sender: near}); r.sourceOf(origin) != far {
+		t.Errorf("it takes the edits from %d", r.sourceOf(origin))
 	}
 }
 

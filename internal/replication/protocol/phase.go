@@ -12,11 +12,11 @@ type Phase uint8
 
 // The phases. Where several would fit, a member is in the last.
 const (
-	// Live delivers edits.
+	// Live delivers edits, apart from those that an incoming delta is to bring and those that wait for them (R8).
 	Live Phase = iota
 	// Refused takes no edits until a full resync is installed (R11).
 	Refused
-	// ReceivingDelta has an incoming delta, and delivers nothing until that is installed (R8).
+	// ReceivingDelta has no room for the edits that wait for a state delta, and takes none until those are delivered.
 	ReceivingDelta
 	// Halted has a disk that is full or has failed.
 	Halted
@@ -31,7 +31,7 @@ func (c *Core) Phase() Phase {
 	switch {
 	case c.halted:
 		return Halted
-	case c.repair.delta.staged:
+	case c.repair.delta.staged && !c.spool.exists() || c.spool.full:
 		return ReceivingDelta
 	case c.nodeState.Refused:
 		return Refused
@@ -43,10 +43,23 @@ func (c *Core) Phase() Phase {
 // since an edit is delivered alike whoever it comes from, and the resync may not fit until the log has let them go.
 func (c *Core) Refused() bool { return c.nodeState.Refused }
 
-// pauses reports whether a peer is sent no edits: it cannot deliver them, or has expired (R11). A spool is part of a
-// state delta, which is always allowed.
+// Delivers reports whether this member delivers every origin's edits as they come.
+func (c *Core) Delivers() bool { return c.Phase() == Live && !c.repair.delta.staged }
+
+// spooling reports whether a spool takes the edits that wait for an incoming delta.
+func (c *Core) spooling() bool {
+	return c.repair.delta.staged && c.spool.exists() && !c.spool.full && !c.halted
+}
+
+// takesEdits reports whether the edits that come are kept at all.
+func (c *Core) takesEdits() bool { return c.Phase() == Live || c.spooling() }
+
+func (s *Status) takesEdits() bool { return s.Phase == Live || s.Spooling }
+
+// pauses reports whether a peer is sent no edits: it cannot keep them, or has expired (R11). One that knows itself to
+// be refused spools them all, as part of its state delta, which is always allowed.
 func (c *Core) pauses(l *link) bool {
-	return !l.status.Spooling && (l.status.Phase != Live || c.Tracker.HasExpired(l.peer))
+	return !l.status.takesEdits() || l.status.Phase == Live && c.Tracker.HasExpired(l.peer)
 }
 
 // refuse notes that this member needs a full resync, and must then cover a watermark.
@@ -66,14 +79,14 @@ func (c *Core) review() {
 	}
 	c.outlet.review()
 	s := Status{
-		Phase: c.Phase(), Behind: c.behind(), Spooling: c.repair.spooling(), DeltaFrom: c.repair.delta.sender,
+		Phase: c.Phase(), Behind: c.behind(), Spooling: c.spooling(), DeltaFrom: c.repair.delta.sender,
 		Ready: c.nodeState.Ready, Busy: c.round.busy, Thin: c.outlet.thin(),
 		Load: c.load.score, Serving: uint8(min(c.round.sending, math.MaxUint8)),
 	}
 	s.NoReplay = len(c.repair.long) > 0 && (!s.Spooling || c.repair.delta.anotherFollows)
-	if s.Spooling != c.status.Spooling || s.Phase == Live && c.status.Phase != Live && !s.Spooling {
+	if s.takesEdits() && (!c.status.takesEdits() || s.Phase != c.status.Phase) {
 		c.moves.reset()
-		c.resubscribeAll() // what was on its way has been dropped, or the edits have another place to go
+		c.resubscribeAll() // what was on its way may have been dropped
 	}
 	for _, l := range c.links {
 		l.woken = l.woken || s != c.status

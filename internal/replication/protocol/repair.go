@@ -30,9 +30,7 @@ type delta struct {
 	staged  bool
 	beganAt time.Time
 	sender  causal.MemberID
-	// spooled is nil unless a spool takes the edits that come.
-	spooled func() causal.Clock
-	// anotherFollows says that the peers had too much for the log beyond this one, when its spool began.
+	// anotherFollows says that the peers had too much for the log beyond this one, when it began.
 	anotherFollows bool
 }
 
@@ -62,9 +60,18 @@ func (r *repair) clock() (clock causal.Clock) {
 	return clock
 }
 
+// has returns the clock, with what the incoming delta and the spool are to bring.
+func (r *repair) has(clock causal.Clock) causal.Clock {
+	if spooled := r.c.spool.has(); len(spooled) > 0 {
+		spooled.Join(clock)
+		return spooled
+	}
+	return clock
+}
+
 // meet looks at a link's first summary, so that a catch-up starts as soon as a link is back.
 func (r *repair) meet(l *link) {
-	c, clock := r.c, r.clock()
+	c, clock := r.c, r.has(r.clock())
 	outage, edits := c.meetOutage(l, clock), clock.Lacks(l.ahead)
 	if r.overflows(l, edits) || outage && r.outnumbersRecords(l, edits) {
 		r.long.Join(l.ahead)
@@ -77,7 +84,7 @@ func (r *repair) meet(l *link) {
 // judgeLength looks for a gap that has grown too long, and has been so for a round. While edits queue all around,
 // state deltas would only add to the load, and leave holes in the logs that others depend on.
 func (r *repair) judgeLength(l *link, clock causal.Clock) {
-	c := r.c
+	c, clock := r.c, r.has(clock)
 	if r.overflows(l, clock.Lacks(l.aheadBefore)) && !c.load.patient() && !c.spares(l) && l.backlog == nil {
 		r.long.Join(l.ahead)
 	}
@@ -95,7 +102,7 @@ func (r *repair) plan() {
 		r.startDelta(0, false)
 	case c.halted:
 	case c.nodeState.Refused || len(r.stranded)+len(r.long) > 0:
-		r.start(r.clock())
+		r.start(r.has(r.clock()))
 	}
 }
 
@@ -141,7 +148,7 @@ func helps(l *link, wanted, clock causal.Clock) bool {
 // endRound forgets how the senders have fared, once no gap is left that might need one.
 func (r *repair) endRound() {
 	c := r.c
-	if len(r.records) > 0 && c.delivers() && !r.delta.running && !c.CatchingUp() && len(r.stranded)+len(r.long) == 0 &&
+	if len(r.records) > 0 && c.Delivers() && !r.delta.running && !c.CatchingUp() && len(r.stranded)+len(r.long) == 0 &&
 		!slices.ContainsFunc(c.links, func(l *link) bool { return len(l.short)+len(l.aheadBefore) > 0 }) {
 		r.forgetRecords()
 	}
@@ -163,10 +170,10 @@ func (r *repair) startDelta(sender causal.MemberID, takeHoles bool) {
 func (r *repair) stepDelta(event Event) {
 	c := r.c
 	switch e := event.(type) {
+	case DeltaAsked:
+		r.delta.sender = e.Sender
 	case DeltaBegan:
-		r.delta.staged = true
-	case Spooling:
-		r.delta.spooled, r.delta.sender = e.Clock, e.Sender
+		r.delta.staged, r.delta.sender = true, e.Sender
 		if l := c.link(e.Sender); l != nil {
 			c.priceLink(l)
 		}
@@ -210,6 +217,3 @@ func (r *repair) deltaEnded(e DeltaEnded) {
 		r.planAt = c.now.Add(c.jitter(c.Round / 2))
 	}
 }
-
-// spooling reports whether the edits that come go to a spool.
-func (r *repair) spooling() bool { return r.delta.spooled != nil && !r.c.halted }

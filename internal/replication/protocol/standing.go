@@ -20,11 +20,11 @@ func (c *Core) behind() bool { return c.standing.joining || c.standing.lagging }
 
 // CatchingUp reports whether a gap is being closed from neighbours' logs.
 func (c *Core) CatchingUp() bool {
-	return c.delivers() && (c.standing.lagging || len(c.moves.active) > 0)
+	return c.Delivers() && (c.standing.lagging || len(c.moves.active) > 0 || c.spool.exists())
 }
 
 func (c *Core) beginLagging() {
-	if c.delivers() && !c.CatchingUp() {
+	if c.Delivers() && !c.CatchingUp() {
 		c.ready.Replays, c.moves.edits = c.ready.Replays+1, 0
 	}
 	c.standing.lagging = true
@@ -98,7 +98,7 @@ func (c *Core) judgeCaughtUp() {
 // judgeJoining finds out whether this member has become level with some neighbour.
 func (c *Core) judgeJoining() {
 	s := &c.standing
-	if !s.joining || c.repair.delta.running {
+	if !s.joining || c.repair.delta.running || c.spool.exists() {
 		return
 	}
 	c.Replica.Inspect(func(clock causal.Clock) {

@@ -68,7 +68,7 @@ func (c *Core) takeRoutes(l *link, m *Message) {
 	placed := map[causal.MemberID]bool{} // the members whose cursors are set
 	var ended []causal.MemberID
 	for _, member := range slices.Sorted(maps.Keys(l.unsettled)) {
-		hops := c.routes.Offer(l.peer, member)
+		hops := c.distance(l, member)
 		if told, ok := l.told[member]; ok && told != hops || !ok && hops != Unreachable {
 			l.told[member] = hops
 			m.Distances = append(m.Distances, Distance{member, hops})
@@ -138,9 +138,7 @@ func (c *Core) release(l *link, members []causal.MemberID) {
 // receivedOf returns some members' edits that need not be sent again.
 func (c *Core) receivedOf(members map[causal.MemberID]bool) causal.Clock {
 	has, parked := c.Replica.Received(slices.Collect(maps.Keys(members)))
-	if has.Join(parked); c.repair.spooling() {
-		has.Join(c.repair.delta.spooled().Of(func(member causal.MemberID) bool { return members[member] }))
-	}
+	has.Join(parked)
 	return has
 }
 

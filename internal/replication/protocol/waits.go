@@ -69,7 +69,7 @@ func (m *moves) isOverdue(origin causal.Origin, w wait) bool {
 	source := c.link(c.source(origin.Member()))
 	if source == nil || source.short[origin] > w.has {
 		return true
-	} else if c.repair.long[origin] > w.has && c.delivers() {
+	} else if c.repair.long[origin] > w.has && c.Delivers() {
 		return false // a state delta is to bring them
 	} else if _, moved := m.active[origin.Member()]; moved && !source.subscribed[origin.Member()].edits {
 		return false // the last source has yet to send its last

@@ -51,7 +51,7 @@ func (t *Tracker) keepsUp(m *member, before statement, now time.Time) bool {
 	return level || advanced || settled && m.claims.delivered >= t.median
 }
 
-// A headway lets a member earn back its time during a state delta, in which it delivers no edit (R8).
+// A headway lets a member earn back its time during a state delta, in which it may deliver no edit (R8).
 // An attempt counts only once it has come further than the earlier ones, so a member whose transfers keep failing still expires.
 type headway struct {
 	foreign  uint64 // other members' edits, as of the last report

@@ -65,7 +65,7 @@ func (m *member) stop() {
 	}
 	m.core = nil
 	m.replica.dropParked()
-	m.replica.spool, m.replica.synced = nil, m.replica.has[m.index]
+	m.replica.spool, m.replica.staged, m.replica.synced = nil, nil, m.replica.has[m.index]
 	clear(m.dialing)
 }
 
@@ -245,16 +245,12 @@ func (m *member) hear(e *end, p *packet) {
 	if len(p.spans) == 0 {
 		return
 	}
-	got := tally{edits: p.edits()}
-	if m.replica.spool != nil {
-		m.replica.addToSpool(p.spans)
-		m.machine.charge(f.SendCost * time.Duration(got.edits))
-	} else {
-		got = m.replica.receive(p.spans)
-		f.meter.received(m, got.edits, got.duplicates)
-		each := f.EditCost + f.ScanCost*time.Duration(len(m.links))
-		m.machine.charge(each*time.Duration(got.edits-got.duplicates) + f.SendCost*time.Duration(got.duplicates))
-	}
+	spans, spooled := m.replica.addToSpool(p.spans)
+	got := m.replica.receive(spans)
+	f.meter.received(m, got.edits, got.duplicates)
+	each := f.EditCost + f.ScanCost*time.Duration(len(m.links))
+	m.machine.charge(each*time.Duration(got.edits-got.duplicates) + f.SendCost*time.Duration(got.duplicates+spooled))
+	got.edits += spooled
 	m.step(protocol.Applied{
 		Peer: peer, Batches: got.edits, Edits: got.edits, Duplicates: got.duplicates, Dropped: got.dropped,
 		Bytes: got.edits * f.EditBytes, Cost: got.edits * f.creditCost(),

@@ -18,7 +18,9 @@ type replica struct {
 	parked        []int32 // origins
 	synced        int32   // own edits
 	parkedEdits   int
-	spool         []int32 // nil unless a state delta is on its way
+	// spool has the last edit of each origin that goes to the spool, and staged what the incoming delta brings.
+	// Each is nil if there is none.
+	spool, staged []int32
 
 	// The log lacks what the replica had in the oldest of its past rounds, and what state deltas have brought.
 	past  [][]int32
@@ -76,14 +78,6 @@ func (r *replica) resumes(origin, has int32) int32 {
 		}
 	}
 	return has
-}
-
-func (r *replica) addToSpool(spans []span) {
-	for _, s := range spans {
-		if s.from <= r.spool[s.origin] {
-			r.spool[s.origin] = max(r.spool[s.origin], s.until)
-		}
-	}
 }
 
 // A tally says what became of a frame. Dropped edits count among the duplicates, since they must come again.
