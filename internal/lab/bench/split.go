@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,33 +15,41 @@ import (
 	"depotledger.example/depot/internal/lab/shaper"
 )
 
-// Split cuts the cluster in two for all of the timed load, and then heals it while the load goes on.
-// The figures of latency are for the half with the busiest depot, since the other may make
+// Split cuts some members off for all of the timed load, and then heals the cluster while the load goes on.
+// The figures of latency are for the side with the busiest depot, since the other may make
 // too few edits to sample. That one counts as away.
 type Split struct {
 	Setting `embed:""`
 	After   time.Duration `default:"90s" help:"How long the load goes on after the heal."`
+	Away    int           `help:"How many members are cut off (default: half)."`
+	Alone   bool          `help:"Each of them works alone."`
+	Trunk   float64       `placeholder:"MBIT" help:"They reach the others by one shared line of so many Mbit/s."`
 }
 
 // Measure runs the benchmark.
 func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error) {
 	if b.After < 2*load.ReadingInterval {
 		return nil, errors.New("the load must go on for at least 2 s after the heal")
+	} else if b.Away < 0 || b.Away >= b.Members {
+		return nil, fmt.Errorf("%d of %d members cannot be away", b.Away, b.Members)
 	}
 	return b.measure(ctx, log, func(r *rig) (*report.Sheet, error) {
-		stay, leave := indexes(0, (b.Members+1)/2), indexes((b.Members+1)/2, b.Members)
-		if slices.Contains(leave, r.plan.Busiest()) {
-			stay, leave = leave, stay
-		}
+		stay, leave := b.sides(r.plan.Busiest())
 		split := report.Period{From: r.plan.Warmup, To: r.plan.End()}
 		r.plan = r.plan.Then(load.Recovery, r.plan.Rate, b.After)
+		r.profileIn = report.Period{From: split.To, To: split.To + b.After/3}
+		var trunk *shaper.Trunk
 		err := r.drive(ctx, func(ctx context.Context) error {
 			err := r.until(ctx, split.From)
 			r.Network.Partition(shaper.BlackHole, stay, leave)
+			for i := 0; i < len(leave) && b.Alone; i++ {
+				r.Network.Isolate(shaper.BlackHole, leave[i])
+			}
 			if err == nil {
 				err = r.until(ctx, split.To)
 			}
 			r.say("healing")
+			trunk = r.Network.ShareTrunk(leave, int64(b.Trunk*1e6))
 			r.Network.Heal()
 			split.To = r.plan.Now()
 			return err
@@ -48,8 +57,9 @@ func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 		if err != nil {
 			return nil, err
 		}
+		healed := report.Period{From: split.To, To: r.plan.End()}
 		for _, i := range leave {
-			r.excuse(i, split)
+			r.excuse(i, report.Period{From: split.From, To: healed.To})
 		}
 		if err := r.settle(ctx); err != nil {
 			return nil, err
@@ -59,10 +69,21 @@ func (b Split) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error
 		if err != nil {
 			return nil, err
 		}
-		r.addHealing(o, report.Period{From: split.To, To: r.plan.End()})
+		r.addHealing(o, healed)
+		_, p99 := o.spreads.WorstSpell(healed)
+		o.Add("linked_p99_worst_spell", p99, "ms").Targets(1000, 300)
+		in, out := trunk.Bytes()
+		o.Add("across_the_cut", float64(in+out)/1e6, "MB since the heal")
 		o.Add("identical_after_the_load", float64(identical)/float64(r.Round), "rounds").Promise(healingRounds)
 		return o.Sheet, nil
 	})
+}
+
+// sides returns the members that stay, of which the busiest is one, and those that leave.
+func (b Split) sides(busiest int) (stay, leave []int) {
+	all := slices.Insert(slices.Delete(indexes(0, b.Members), busiest, busiest+1), 0, busiest)
+	staying := b.Members - cmp.Or(b.Away, b.Members/2)
+	return all[:staying], all[staying:]
 }
 
 // healingRounds is the bound on a repair, beyond the time that its bytes need.

@@ -79,10 +79,7 @@ func (f *flow) take(now time.Duration, links Links, buf []byte) {
 
 // arrival books both members' lines for n bytes, and returns when they arrive.
 func (f *flow) arrival(now time.Duration, links Links, n int) time.Duration {
-	f.sentAt = now
-	if up, down := f.from.takes(n, links), f.to.takes(n, links); up+down > 0 {
-		f.sentAt = max(f.from.up.book(now, up), f.to.down.book(now, down))
-	}
+	f.sentAt = f.from.book(f.to, now, n, links)
 	// Bytes wait half a tick to be read and half a tick to be written, on average.
 	due := f.sentAt + links.RoundTrip/2 - tick
 	if links.Loss == 0 || rand.Float64() < math.Pow(1-links.Loss, float64(n/packetBytes+1)) {

@@ -109,7 +109,7 @@ func (n *Network) route(tunnel *os.File) {
 			paths[[2]*port{from, to}] = path
 			n.owned.Go(func() { n.carry(path, tunnel) })
 		}
-		sent := max(from.up.book(now, from.takes(size, n.links)), to.down.book(now, to.takes(size, n.links)))
+		sent := from.book(to, now, size, n.links)
 		select {
 		case path <- &packet{slices.Clone(buf[:size]), began.Add(sent + n.links.RoundTrip/2)}:
 			from.up.bytes.Add(int64(size))

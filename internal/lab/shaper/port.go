@@ -33,6 +33,21 @@ type port struct {
 	up, down line
 	limit    atomic.Int64 // its bits a second, or zero for those of the Links
 	barred   atomic.Int32 // the State that new calls to it meet
+	trunk    atomic.Pointer[Trunk]
+}
+
+// book takes the lines from p to another port for n bytes, and returns when they will have left.
+func (p *port) book(to *port, now time.Duration, n int, links Links) time.Duration {
+	left := max(p.up.book(now, p.takes(n, links)), to.down.book(now, to.takes(n, links)))
+	if out, in := p.trunk.Load(), to.trunk.Load(); out != in {
+		if out != nil {
+			left = max(left, out.carry(&out.out, now, n))
+		}
+		if in != nil {
+			left = max(left, in.carry(&in.in, now, n))
+		}
+	}
+	return left
 }
 
 // takes returns how long its line needs for n bytes.
