@@ -237,8 +237,8 @@ func TestABrokenInvariantStopsTheEngineBeforeAnythingChanges(t *testing.T) {
 	b := openBare(t, 1, disktest.New())
 	b.write(adding(Wagon))
 	for want, breach := range map[string]func(){
-		"past its watermark": func() { b.Garbage().Trim([]store.Queued{{Dot: b.Clock().Dots()[0], Key: Wagon}}) },
-		"being delivered":    func() { _ = b.Install(b.Context(), b.stage(b, Wagon)) },
+		"past its watermark":  func() { b.Garbage().Trim([]store.Queued{{Dot: b.Clock().Dots()[0], Key: Wagon}}) },
+		"has not been staged": func() { _ = b.Install(b.Context(), b.stage(b, Wagon)) },
 	} {
 		func() {
 			defer func() {
