@@ -22,6 +22,10 @@ func NewTab(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context 
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(findBrowser(t)), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(startLimit))
+	// The address bar's popups are pages too, and each browser would spend seconds on loading them. The first two
+	// features are chromedp's defaults, which this flag replaces.
+	options = append(options,
+		chromedp.Flag("disable-features", "Translate,BlinkGenPropertyTrees,WebUIOmniboxPopup,WebUIOmniboxAimPopup"))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium will not start as root otherwise
 	}
