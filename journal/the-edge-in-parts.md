@@ -76,5 +76,5 @@ With the tablet's quicker retries, a second `unblock()` could come before the fi
 
 **A remade write showed at only some members.** Two tablet tests failed in most runs, and rightly. A write is made and deleted, its receipt is given up, and the user has it remade.
 The first making's ban then took the remaking wherever no compaction had yet trimmed that ban. Trimming is safe only while the receipt does the ban's work. Release 3.0 has the same rules. The new purge pass, which compacts a small store soon after a delete, probably exposed them.
-A give-up now lifts the bans of the streams whose receipts it takes, before any member is refilled from it, and a salvage does not bring them back. That costs a walk of the store, and a rewrite of the partitions that have such a ban.
-With no room for that it goes on without, since a give-up is the last resort. Entering the write as a first making instead would ban its stream's earlier remakings of the same key, so that was no cure.
+A give-up now lifts the bans of the streams whose receipts it takes, before any member is refilled from it, and a salvage does not bring them back. That costs a walk of the store, and room for the records that have such a ban, which are laid over it whole.
+The first version rewrote their partitions, and on a full disk went on without, which left the fault there. Entering the write as a first making instead would ban its stream's earlier remakings of the same key, so that was no cure.

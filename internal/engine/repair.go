@@ -139,8 +139,12 @@ func (d *Damage) MendTables() (mended bool, err error) {
 }
 
 // LiftFirsts is [store.Store.LiftFirsts]. It is only for a give-up, after which no peer keeps its records.
-func (d *Damage) LiftFirsts(ctx context.Context, chosen func(causal.First) bool) error {
-	return d.eng.store.LiftFirsts(ctx, chosen)
+func (d *Damage) LiftFirsts(ctx context.Context, path string, chosen func(causal.First) bool) error {
+	if err := d.eng.lock.Lock(ctx); err != nil {
+		return err
+	}
+	defer d.eng.lock.Unlock()
+	return d.eng.store.LiftFirsts(ctx, path, chosen)
 }
 
 // GiveUp puts a draft in the place of its ranges, though it lacks what they held, and resets subscribers.

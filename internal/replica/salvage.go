@@ -203,7 +203,7 @@ func (s Salvager) liftFirsts(ctx context.Context, lost []store.Range, logged map
 	if !slices.ContainsFunc(lost, func(keys store.Range) bool { return keys.Holds(receipts.From) || receipts.Holds(keys.From) }) {
 		return nil
 	}
-	return s.r.Damage().LiftFirsts(ctx, func(first causal.First) bool {
+	return s.r.Damage().LiftFirsts(ctx, s.r.Path(repair.Dir, "lifted"+disk.TableSuffix), func(first causal.First) bool {
 		key := remaking.ReceiptKey(first.Label.Origin)
 		_, kept := logged[key]
 		return !kept && slices.ContainsFunc(lost, func(keys store.Range) bool { return keys.Holds(key) })

@@ -24,8 +24,6 @@ type Operator struct {
 	DropsSpent bool
 	// Respell, unless it is nil, gives each version of a whole record in other bytes, which read the same.
 	Respell func(causal.Version, causal.Bans) causal.Version
-	// Lifts, unless it is nil, chooses first makings whose bans a whole record loses, stable or not.
-	Lifts func(causal.First) bool
 }
 
 // A folding is the memory of one Fold.
@@ -81,7 +79,6 @@ func (m Operator) foldParsed(b []byte, changes [][]byte, whole bool, f *folding)
 	}
 	if lists.Into(folded); whole {
 		m.respell(folded.Adds, folded.Bans)
-		m.lift(&folded.Header)
 	}
 	if whole && m.Flushed != nil {
 		if m.DropsSpent && len(folded.Offsets) > 0 && folded.Settled(m.Stable) {
@@ -98,12 +95,6 @@ func (m Operator) foldParsed(b []byte, changes [][]byte, whole bool, f *folding)
 func (m Operator) respell(versions []causal.Version, bans causal.Bans) {
 	for i := 0; i < len(versions) && m.Respell != nil; i++ {
 		versions[i] = m.Respell(versions[i], bans)
-	}
-}
-
-func (m Operator) lift(h *causal.Header) {
-	if m.Lifts != nil {
-		h.Bans = h.Bans.WithoutFirsts(m.Lifts)
 	}
 }
 
@@ -126,9 +117,6 @@ func (m Operator) FoldWide(out io.Writer, changes []wide.Operand, whole bool) ([
 		if settled, err = m.trimWide(&header, changes); err != nil {
 			return nil, err
 		}
-	}
-	if whole {
-		m.lift(&header)
 	}
 	header.CapGone(m.GoneMax)
 	err := w.Add(causal.Change{Header: header})

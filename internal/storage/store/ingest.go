@@ -18,6 +18,7 @@ type Table struct {
 	writer     *sstable.Writer
 	key, value []byte
 	wide       *wide.Writer // of key, while more of its change may come
+	whole      bool         // each change is all of its record, and hides what the store has
 }
 
 // NewTable starts a table at path, which must be on the store's file system.
@@ -40,12 +41,14 @@ func (t *Table) Change(key string, c causal.Change) error { return t.ChangeSome(
 // ChangeSome is Change for some of a record's dots. If more is set, the next call is for higher ones.
 func (t *Table) ChangeSome(key string, c *causal.Change, more bool) error {
 	if t.wide == nil {
-		if c.Empty() {
+		if c.Empty() && t.whole {
+			return t.writer.Add(sstable.Entry{Key: appendRecordKey(t.key[:0], key), Whole: true})
+		} else if c.Empty() {
 			return nil
 		}
 		t.key, t.value = appendRecordKey(t.key[:0], key), c.Append(t.value[:0])
 		if !more && len(t.value) <= wide.NarrowBytesMax {
-			return t.writer.Add(sstable.Entry{Key: t.key, Value: t.value})
+			return t.writer.Add(sstable.Entry{Key: t.key, Value: t.value, Whole: t.whole})
 		}
 		t.wide = &wide.Writer{Out: t.writer.Long(t.key)}
 	} else {
@@ -65,7 +68,7 @@ func (t *Table) endWide() error {
 	if t.wide = nil; err != nil {
 		return err
 	}
-	return t.writer.Add(sstable.Entry{Key: t.key, Value: narrow, Long: narrow == nil})
+	return t.writer.Add(sstable.Entry{Key: t.key, Value: narrow, Long: narrow == nil, Whole: t.whole})
 }
 
 // Close finishes and syncs the table.

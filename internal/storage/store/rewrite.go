@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -33,39 +34,31 @@ func (s *Store) Rewrite(ctx context.Context, key string, respell Respell) (next 
 	return string(to[1:]), err
 }
 
-// LiftFirsts takes the bans of some first makings from the flushed records. It rewrites only the partitions that have
-// one, and stops at any that the disk has no room for, so that a full disk can still give up its damage.
-func (s *Store) LiftFirsts(ctx context.Context, chosen func(causal.First) bool) error {
-	defer s.suspendDeadRanges()()
-	rewriter := func(metadata []byte) func([]byte) (lsm.MergeOperator, lsm.LongOperator) {
-		m := s.operatorUnder(metadata)
-		m.Lifts = chosen
-		fold, foldWide := m.fold, m.foldWide
-		return func([]byte) (lsm.MergeOperator, lsm.LongOperator) { return fold, foldWide }
+// LiftFirsts takes the bans of some first makings from the records, in one durable step. It writes each record that
+// has one again, as a whole, in a table at path. So it needs room for only those, which suits a disk that is nearly
+// full. No batch may be committed meanwhile.
+func (s *Store) LiftFirsts(ctx context.Context, path string, chosen func(causal.First) bool) error {
+	out, err := s.NewTable(path)
+	if err != nil {
+		return err
 	}
-	for from := ""; ; {
-		key, err := s.nextWithFirst(from, chosen)
-		if key == "" || err != nil {
-			return err
+	out.whole = true
+	records, lifted := s.SoundRecords(""), false
+	for ; err == nil && records.Valid(); records.Next() {
+		versions := records.Peek().Cursor() // the walk has any error
+		if !slices.ContainsFunc(versions.Header.Bans.At(causal.Everything).Firsts, chosen) {
+			continue
 		}
-		to, err := s.tree.Rewrite(ctx, appendRecordKey(nil, key), rewriter)
-		if errors.Is(err, lsm.ErrNotRewritten) {
-			return nil
-		} else if len(to) == 0 || to[0] != tableRecords {
-			return err
-		}
-		from = string(to[1:])
-	}
-}
-
-// nextWithFirst returns the first key from one on whose record has the ban of a chosen first making, or "".
-func (s *Store) nextWithFirst(from string, chosen func(causal.First) bool) (key string, _ error) {
-	records := s.SoundRecords(from)
-	for ; key == "" && records.Valid(); records.Next() {
-		header, _ := records.Peek().Header() // the walk has any error
-		if slices.ContainsFunc(header.Bans.At(causal.Everything).Firsts, chosen) {
-			key = records.Key()
+		versions.Header.Bans, lifted = versions.Header.Bans.WithoutFirsts(chosen), true
+		for more := true; more && err == nil; {
+			page := versions.Page(Limit{Bytes: pieceBytes, Values: AllValues}).Change()
+			more = versions.Valid()
+			err = cmp.Or(versions.Err(), out.ChangeSome(records.Key(), &page, more))
 		}
 	}
-	return key, records.Close()
+	if err = errors.Join(err, records.Close(), out.Close()); err != nil || !lifted {
+		return err
+	}
+	link := func(metadata []byte) error { return s.tree.Ingest([]string{path}, metadata) }
+	return s.ingest(ctx, link, nil, func(*Progress) {})
 }
