@@ -34,7 +34,7 @@ func (b *Batch) AuthorOf(i int) []byte {
 }
 
 // Last returns the dot of the last edit.
-func (b Batch) Last() Dot { return b.Dot(len(b.Edits) - 1) }
+func (b Batch) Last() Dot { return Dot{b.First.Origin, b.First.Counter + uint64(len(b.Edits)) - 1} }
 
 // Append appends the batch's encoding to buf.
 func (b Batch) Append(buf []byte) []byte {

@@ -224,9 +224,9 @@ func (b *Batch) Change(i int) (c Change) {
 // ChangeInto is Change for a caller that has done with the last change, whose memory it uses again.
 func (b *Batch) ChangeInto(c *Change, i int) {
 	e, dot := &b.Edits[i], b.Dot(i)
-	*c = Change{
-		Header: Header{Gone: c.Gone[:0], Bans: e.Bans, Sums: e.Sums.at(dot, b.Time, b.Author).Join(e.Carried), Offsets: e.Offsets},
-		Adds:   c.Adds[:0], Removes: c.Removes[:0], Cuts: c.Cuts[:0],
+	c.Adds, c.Removes, c.Cuts, c.Gone, c.Floor = c.Adds[:0], c.Removes[:0], c.Cuts[:0], c.Gone[:0], 0
+	if c.Bans, c.Sums, c.Offsets = e.Bans, nil, e.Offsets; len(e.Sums)+len(e.Carried) > 0 {
+		c.Sums = e.Sums.at(dot, b.Time, b.Author).Join(e.Carried)
 	}
 	if e.Making == FirstMaking {
 		if label, _ := making(b.Author); label.Counter > 0 {

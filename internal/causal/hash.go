@@ -1,6 +1,8 @@
 package causal
 
 import (
+	"encoding/binary"
+
 	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/codec"
@@ -34,7 +36,13 @@ func (h Hash) Append(b []byte) []byte {
 }
 
 // ReadHash reads what Hash.Append wrote.
-func ReadHash(r *codec.Reader) Hash { return Hash(r.Narrow(hashBytes)) }
+func ReadHash(r *codec.Reader) Hash {
+	b := r.Take(hashBytes)
+	if b == nil {
+		return 0
+	}
+	return Hash(binary.BigEndian.Uint32(b))<<24 | Hash(binary.BigEndian.Uint32(b[3:]))&(1<<24-1)
+}
 
 // A Head is the last dot of a batch, and its hash.
 type Head struct {

@@ -47,7 +47,7 @@ func (b *Batch) setOnce(key, value []byte) {
 	b.entries = append(b.entries, sstable.Entry{Key: key, Value: value, Whole: true})
 }
 
-func (b *Batch) record(key string, c causal.Change, whole bool) {
+func (b *Batch) record(key string, c *causal.Change, whole bool) {
 	if len(b.bytes) > reusedBytesMax/2 { // the entries keep every buffer that it outgrows, so growing a large one would hold five times the bytes
 		b.bytes = nil
 	}
@@ -59,18 +59,18 @@ func (b *Batch) record(key string, c causal.Change, whole bool) {
 	}
 	long := len(b.bytes)-middle > wide.NarrowBytesMax
 	if long {
-		b.bytes = wide.Append(b.bytes[:middle], c)
+		b.bytes = wide.Append(b.bytes[:middle], *c)
 	}
 	b.entries = append(b.entries, sstable.Entry{Key: b.bytes[start:middle], Value: b.bytes[middle:], Whole: whole, Long: long})
 }
 
 // Change applies c to a record without reading it. A record that is left empty is gone.
-func (b *Batch) Change(key string, c causal.Change) { b.record(key, c, false) }
+func (b *Batch) Change(key string, c causal.Change) { b.record(key, &c, false) }
 
 // Put replaces a record whole. No change may come between the read that r is
 // from and the commit.
 func (b *Batch) Put(key string, r causal.Record) {
-	b.record(key, r.Change(), true)
+	b.record(key, new(r.Change()), true)
 }
 
 // Enqueue notes that d is a tombstone of key's, to be trimmed once it is stable.

@@ -26,8 +26,10 @@ func (l *Log) limited() int64 {
 // overLimit reports whether entries must go whether or not they are stable. It
 // is true well before Reserve has to wait.
 func (l *Log) overLimit(roomWanted int64) bool {
-	return l.limited()+roomWanted > l.opts.Limit-4*l.window.segmentBytes
+	return l.limited()+roomWanted > l.keptBytes()
 }
+
+func (l *Log) keptBytes() int64 { return l.opts.Limit - 4*l.window.segmentBytes }
 
 // windowFloor is what own edits must leave to the window. The store is flushed each time that the window
 // rolls over, so a small log keeps a larger share for it: up to half of what overLimit allows.

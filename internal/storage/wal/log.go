@@ -343,9 +343,13 @@ func (l *Log) Synced() uint64 {
 // Size returns the bytes that the log takes on disk.
 func (l *Log) Size() int64 { return l.window.size() + l.own.size() }
 
-// Backlog returns the share of the log's limit that the entries after a position take, to within a segment.
-// Near 1, they are about to be dropped, whoever has retained them.
+// Backlog returns the share of the window's room that the entries after a position take, to within a segment.
+// At 1 they begin to be dropped, whoever has retained them.
 func (l *Log) Backlog(after uint64) float64 {
+	room := l.keptBytes()
+	if !l.sparing.Load() {
+		room = max(room-l.own.size(), l.windowFloor())
+	}
 	s := l.window
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -353,7 +357,7 @@ func (l *Log) Backlog(after uint64) float64 {
 	for _, seg := range s.segments[max(s.holding(after), 0):] {
 		bytes += seg.bytes
 	}
-	return float64(bytes) / float64(l.opts.Limit)
+	return float64(bytes) / float64(room)
 }
 
 // Clock returns each origin's last edit that the log still holds.

@@ -97,8 +97,11 @@ func (s *segment) find(o causal.Origin) (i int, found bool) {
 	return i, i < len(s.spans) && s.spans[i].origin == o
 }
 
-func (s *segment) add(e Entry) {
-	s.next, s.lastTwin = e.Position+1, max(s.lastTwin, e.twin)
+func (s *segment) add(e Entry) { s.addAt(e.Position, &e) }
+
+// addAt is add for an entry that has another position in this stream.
+func (s *segment) addAt(position uint64, e *Entry) {
+	s.next, s.lastTwin = position+1, max(s.lastTwin, e.twin)
 	if e.Hole() {
 		return
 	}

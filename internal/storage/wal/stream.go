@@ -202,9 +202,8 @@ func (s *stream) write(blocks []byte, entries []Entry) error {
 	last.noteBookmark(bookmark{last.next, last.bytes})
 	last.bytes, s.bytes, s.reserved = last.bytes+bytes, s.bytes+bytes, max(0, s.reserved-bytes)
 	prefetch.All(last.spans[:min(len(last.spans), 8*len(entries))])
-	for _, e := range entries {
-		e.Position = last.next
-		last.add(e)
+	for i := range entries {
+		last.addAt(last.next, &entries[i])
 	}
 	return nil
 }

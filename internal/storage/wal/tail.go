@@ -13,6 +13,9 @@ import (
 // tailChunkBytes bounds what is copied as the tail grows, and what is held after it has been dropped.
 const tailChunkBytes = 256 << 10
 
+// A tail of wholeChunksFrom bytes drops a chunk at a time, and so need not read the entries that it drops.
+const wholeChunksFrom = 16 * tailChunkBytes
+
 // A tail is the latest entries, in memory. It is in chunks, because one slice of
 // a hundred thousand would stop every edit for milliseconds whenever it grew.
 type tail struct {
@@ -24,12 +27,13 @@ type tail struct {
 type chunk struct {
 	entries []Entry
 	origins []causal.Origin
+	bytes   int64 // of its entries, while it is in the tail
 }
 
 func (c chunk) first() uint64 { return c.entries[0].Position }
 
 func (c chunk) from(i int) chunk {
-	return chunk{slices.Clip(c.entries[i:]), slices.Clip(c.origins[i:])}
+	return chunk{entries: slices.Clip(c.entries[i:]), origins: slices.Clip(c.origins[i:])}
 }
 
 // prefetchRoom fetches the places of the next few entries, which were cleared too long ago to be in the processor's cache.
@@ -45,11 +49,11 @@ func (t *tail) add(e *Entry) {
 		t.chunks, t.lastBytes = append(t.chunks, chunk{}), 0
 	} else if t.lastBytes >= tailChunkBytes {
 		room := len(t.chunks[last].entries) * 9 / 8
-		t.chunks, t.lastBytes = append(t.chunks, chunk{make([]Entry, 0, room), make([]causal.Origin, 0, room)}), 0
+		t.chunks, t.lastBytes = append(t.chunks, chunk{make([]Entry, 0, room), make([]causal.Origin, 0, room), 0}), 0
 	}
 	last := &t.chunks[len(t.chunks)-1]
 	last.entries, last.origins = append(last.entries, *e), append(last.origins, e.First.Origin)
-	t.bytes, t.lastBytes = t.bytes+e.memory(), t.lastBytes+e.memory()
+	t.bytes, t.lastBytes, last.bytes = t.bytes+e.memory(), t.lastBytes+e.memory(), last.bytes+e.memory()
 }
 
 // first returns the position of the oldest entry, which is above all others if there is none.
@@ -121,8 +125,12 @@ func newestFirst(chunks []chunk) iter.Seq[*Entry] {
 func (t *tail) shrink(limit int64, position uint64) {
 	for len(t.chunks) > 0 && t.bytes > limit && t.chunks[0].first() <= position {
 		oldest := &t.chunks[0]
-		t.bytes -= oldest.entries[0].memory()
-		if oldest.entries, oldest.origins = oldest.entries[1:], oldest.origins[1:]; len(oldest.entries) == 0 {
+		n, bytes := 1, oldest.entries[0].memory()
+		if all := len(oldest.entries); limit >= wholeChunksFrom && oldest.first()+uint64(all)-1 <= position {
+			n, bytes = all, oldest.bytes
+		}
+		t.bytes, oldest.bytes = t.bytes-bytes, oldest.bytes-bytes
+		if oldest.entries, oldest.origins = oldest.entries[n:], oldest.origins[n:]; len(oldest.entries) == 0 {
 			*oldest, t.chunks = chunk{}, t.chunks[1:]
 		}
 	}

@@ -167,3 +167,6 @@ func (s *Set) Retained() int {
 	defer l.mu.Unlock()
 	return len(l.retained)
 }
+
+// RestAfter needs Paused. It returns how long the follower would rest after a step.
+func (s *Set) RestAfter(step time.Duration) time.Duration { return s.restAfter(step) }

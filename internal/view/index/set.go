@@ -183,8 +183,8 @@ func (s *Set) run() {
 // Following can wait for spare time only while the log keeps what it has yet to read, or the indexes would have to be
 // built again. So it takes more of the core as its backlog fills the log.
 func (s *Set) restAfter(step time.Duration) time.Duration {
-	const urgentFrom, shareMax = 0.25, 0.5
-	least := min(s.eng.Log().Backlog(s.follower.reached)-urgentFrom, shareMax)
+	const urgentFrom, urgentAt, shareMax = 0.6, 0.85, 0.5
+	least := shareMax * min((s.eng.Log().Backlog(s.follower.reached)-urgentFrom)/(urgentAt-urgentFrom), 1)
 	return s.eng.Options().Budget.ChargeUrgent(budget.Indexing, min(step, 2*budget.Slice), least) // a longer one has waited
 }
 
