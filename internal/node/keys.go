@@ -108,7 +108,7 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 	if err != nil {
 		return nil, replica.Session{}, err
 	}
-	_, req.Behind = n.Behind()
+	_, req.Behind = n.incarnation.Load().gossip.Behind()
 	req.InDoubt = req.IdempotencyKey != "" && n.incarnation.Load().gossip.RetriesInDoubt()
 	results, session, err := r.Write(ctx, req)
 	return results, session, syncingIfDamaged(err)
@@ -120,8 +120,16 @@ func (n *Node) AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 	return n.incarnation.Load().gossip.AwaitCopies(ctx, edit, wanted)
 }
 
-// Behind reports whether this member is cut off or catching up, and for how long it has been.
-func (n *Node) Behind() (time.Duration, bool) { return n.incarnation.Load().gossip.Behind() }
+// Behind reports whether this member is cut off, is catching up, or lacks the offline edits of one that has come back.
+// It also says for how long it has been so.
+func (n *Node) Behind() (time.Duration, bool) {
+	gossip := n.incarnation.Load().gossip
+	since, behind := gossip.Behind()
+	if away, lacks := gossip.LacksBacklog(); lacks && !behind {
+		return away, true
+	}
+	return since, behind
+}
 
 // InTouchAt returns the latest time at which this member is known to have had all that most of the cluster had.
 func (n *Node) InTouchAt() time.Time { return n.incarnation.Load().gossip.InTouchAt() }

@@ -23,6 +23,24 @@ func (g *Gossip) Behind() (since time.Duration, behind bool) {
 	return time.Since(g.rounds.levelAt), behind
 }
 
+// LacksBacklog reports whether a member has come back whose offline edits have yet to arrive, and since when it had
+// been away.
+func (g *Gossip) LacksBacklog() (since time.Duration, lacks bool) {
+	if at := g.backlogSince.Load(); at != nil {
+		return time.Since(*at), true
+	}
+	return 0, false
+}
+
+// noteBacklog needs mu.
+func (g *Gossip) noteBacklog() {
+	if at := g.core.LacksBacklogSince(); at.IsZero() {
+		g.backlogSince.Store(nil)
+	} else {
+		g.backlogSince.Store(&at)
+	}
+}
+
 // InTouchAt returns the latest time at which this member is known to have had all that most of the cluster had.
 func (g *Gossip) InTouchAt() time.Time {
 	g.mu.Lock()

@@ -107,10 +107,12 @@ type Gossip struct {
 	ready      atomic.Bool
 	levelUntil atomic.Int64                      // after began, by the last look: see Behind
 	lateness   atomic.Pointer[protocol.Lateness] // as of the last round
-	adopted    atomic.Uint64                     // the generation of its peers, while it is being refilled
-	canvassing signal.Mutex
-	acked      signal.Broadcast
-	services   sync.Map // of peercall.Handler, by name
+
+	backlogSince atomic.Pointer[time.Time] // see LacksBacklog
+	adopted      atomic.Uint64             // the generation of its peers, while it is being refilled
+	canvassing   signal.Mutex
+	acked        signal.Broadcast
+	services     sync.Map // of peercall.Handler, by name
 
 	policyBehind atomic.Bool
 	calendar     timegap.Calendar

@@ -49,6 +49,7 @@ func (g *Gossip) keepTicking() {
 			}
 			g.core.Step(time.Now(), tick)
 			next = g.core.NextTick()
+			g.noteBacklog()
 		})
 		if beat := g.beat.next(next); !beat.IsZero() {
 			next = beat

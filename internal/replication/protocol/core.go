@@ -88,6 +88,7 @@ type Core struct {
 	moves   moves
 	repair  repair
 	spool   spool
+	returns returns
 }
 
 // New returns the Core of a member that has just started. Its first event must be Members.
@@ -213,6 +214,7 @@ func (c *Core) tick(e Tick) {
 	c.load.judge()
 	c.countBehind()
 	c.priceSpool()
+	c.judgeReturns()
 	if e.Traffic != nil {
 		c.outlet.look(e.Traffic)
 	}

@@ -117,3 +117,28 @@ func TestAnOriginThatAStateDeltaHasMadeCurrentStaysSoThroughTheNext(t *testing.T
 		c.Converge()
 	})
 }
+
+// The edits take some rounds to cross the first line, and the last member hears of them only from their author's report.
+func TestEveryMemberThatLacksAReturningDepotsOfflineEditsSaysAtOnceThatItIsBehind(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+		first, others, away := c.Members[0], c.Members[:3], c.Members[3]
+		settle(c)
+		isolate(c, away)
+		fill(away, 0, changed)
+		c.Rounds(10)
+		isBehind := func(m *sim.Member) bool { _, behind := m.Node().Behind(); return behind }
+		check(c, !slices.ContainsFunc(others, isBehind), "the majority says that it is behind")
+		c.Net.Shape(away, first, sim.Delay, changed*valueBytes/15)
+		c.Net.Mend(away, first)
+		c.Await("the link", 20, func() bool { return away.Status().Neighbours > 0 })
+		c.Await("all to say that they are behind", 3, every(others, isBehind))
+		for !c.Level() {
+			for _, m := range others {
+				check(c, isBehind(m) || m.Clock().CoversAll(away.Clock()), "%s lacks the edits, and does not say so", m)
+			}
+			c.Rounds(1)
+		}
+		c.Await("all to say that they are current", 3, func() bool { return !slices.ContainsFunc(others, isBehind) })
+	})
+}
