@@ -111,7 +111,7 @@ A member finds conflicts after it has applied the edits, so the list and the cou
 | --- | --- |
 | while the member has under 256 edits a second (one for each MiB of `--memory`, if that is less) | listed at once, and counted within a round |
 | from two edits at once, an old context or none, a depot that wrote while it was [behind](../docs/api.md#knowing-that-a-member-is-behind), or a returning depot's edits | within seconds. A record that is edited without a pause may be counted only every 30 rounds |
-| by a state delta, a resync, a repair, a long replay or more late edits than there is room to note, or just before a restart | by an urgent sweep, which begins as soon as that is over |
+| by a state delta on link 3 ([on link 4, at its install](views-of-a-state-delta.md)), a repair, a long replay or more late edits than there is room to note, or just before a restart | by an urgent sweep, which begins as soon as that is over |
 | in any other way: a depot went without an edit for over 4 seconds, or a late one for over a minute, and did not know that it was behind | by the next routine sweep, of which one begins every 600 rounds unless the last is still going |
 
 A sweep reads the whole store. It takes the time that is spare, and at a busy member at most a tenth of a core, or a hundredth for a routine one.

@@ -14,7 +14,7 @@ A key is joined against the asker's record when its part arrives, and the result
 
 So the rule is now that the asker holds back just what the snapshot covers.
 
-The slow model now stages a key at a time, and between two steps writes, delivers, raises its watermark, compacts and restarts. It passed 4,000 histories of values and 900 of counters, and so did real replicas whose transfers are cut anywhere.
+The slow model now stages a key at a time, and between two steps writes, delivers, raises its watermark, compacts and restarts. It passed 1,500 histories of values and 900 of counters, and so did real replicas whose transfers are cut anywhere.
 One more case came from reading the rules: the staged header repeated the running sums that the asker already had. If such an origin ended meanwhile, and its sum was spent and dropped (R36), the install would bring the sum back without its offset. Those sums are now left out.
 The new steps also found [an older fault](drop-spent-sums.md) of R36.
 

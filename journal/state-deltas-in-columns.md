@@ -1,6 +1,6 @@
 # Send a state delta's records in columns
 
-2027-01-04. In force. The columns are no longer compressed, since they hold [values as their origin encoded them](../docs/protocol.md#storage).
+2027-01-04. In force. On link 3 the columns are not compressed, since they hold [values as their origin encoded them](../docs/protocol.md#storage). On link 4 they are again: small patches repeat each other, and it halves their bytes.
 
 This is about the bytes of a [state delta](state-deltas.md).
 

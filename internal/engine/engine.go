@@ -165,6 +165,7 @@ type Engine struct {
 	putOff     atomic.Pointer[causal.Clock] // what RaiseWatermark has been given, and is yet to take
 	retained   sync.Map                     // a log position for each Subscription that has asked
 	onUnlogged atomic.Pointer[func(Unlogged)]
+	previewer  atomic.Pointer[Previewer]
 	onBatch    atomic.Pointer[func(*causal.Batch)]
 	sent       atomic.Pointer[causal.Clock] // nil until SetSent
 

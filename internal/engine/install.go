@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -19,8 +20,10 @@ const briefFlushBytes = 256 << 10
 
 // Staged is a whole state delta, joined with this replica's records and written to tables outside the store.
 type Staged struct {
-	Tables  []string // in the order of their keys
-	Scratch string   // begins the names of free paths beside them
+	Tables []string // in the order of their keys
+	// Conflicts are tables that list the conflicts which those are known to bring.
+	Conflicts []string
+	Scratch   string // begins the names of free paths beside them
 	// Tombstones yields those in the tables, some at a time.
 	Tombstones iter.Seq2[[]store.Queued, error]
 	// Sender is how far the sender's snapshot had come. Its Retiring has the retirements that this replica may lack.
@@ -118,7 +121,7 @@ func (eng *Engine) install(s Staged) error {
 	if s.Full {                          // which removes the records that it does not name
 		eng.store.Outdate(s.Unread)
 	}
-	err := eng.store.Ingest(eng.ctx, s.Tables, s.Scratch, progress, s.Unread...)
+	err := eng.store.Ingest(eng.ctx, slices.Concat(s.Tables, s.Conflicts), s.Scratch, progress, s.Unread...)
 	eng.stopReaders()
 	if errors.Is(err, disk.ErrReadsFail) { // which has changed nothing
 		err = fmt.Errorf("%w: %w", store.ErrUnwritten, err)

@@ -58,9 +58,37 @@ func (eng *Engine) Staging() bool { return eng.staging.Load() }
 
 // EndStaging lets trimming go on, and any edit be delivered.
 func (eng *Engine) EndStaging() {
+	eng.Preview(nil)
 	eng.heldBack.Store(nil)
 	eng.staging.Store(false)
 	eng.garbage.due.Send()
+}
+
+// A Previewer is a view that works out what a state delta will do to it while that is being staged, so as to be
+// current as soon as the records are.
+type Previewer interface {
+	// Preview is told of all the tables that have been staged so far, and with nil that the staging has ended.
+	// It must not wait.
+	Preview(tables []string)
+	// AwaitPreview returns once it has done with those tables or has given up, or when ctx ends.
+	AwaitPreview(ctx context.Context)
+}
+
+// SetPreviewer sets the engine's one Previewer.
+func (eng *Engine) SetPreviewer(p Previewer) { eng.previewer.Store(&p) }
+
+// Preview is the Previewer's, if there is one.
+func (eng *Engine) Preview(tables []string) {
+	if p := eng.previewer.Load(); p != nil {
+		(*p).Preview(tables)
+	}
+}
+
+// AwaitPreview is the Previewer's, if there is one.
+func (eng *Engine) AwaitPreview(ctx context.Context) {
+	if p := eng.previewer.Load(); p != nil {
+		(*p).AwaitPreview(ctx)
+	}
 }
 
 // dropCovered forgets the queues that begin with an edit which a clock covers. It needs the write lock.

@@ -56,7 +56,6 @@ func BenchmarkStateDelta(tb *testing.B) {
 		Must(b, b.indexes.Declare(b.Context(), index.Declaration{Name: field, Fields: []string{"/" + field}}))
 	}
 	b.awaitIndexes()
-	b.awaitConflicts()
 	b.edit(int(*benchMissed*float64(catalog.Records)), b.sender)
 
 	incoming, err := b.asker.Transfers().BeginIncoming(b.Context(), 1, false)
@@ -75,13 +74,16 @@ func BenchmarkStateDelta(tb *testing.B) {
 			return nil
 		}))
 	})
-	b.measure("staging", &sent, func() {
+	b.measure("staging and previews", &sent, func() {
 		for _, p := range parts {
 			Must(b, incoming.Add(p))
 		}
+		incoming.AwaitViews(b.Context())
 	})
-	b.measure("the install", &sent, func() { Must(b, incoming.Install(b.Context())) })
-	b.measure("indexes and conflicts", &sent, func() { b.awaitIndexes(); b.awaitConflicts() })
+	b.measure("the install", &sent, func() {
+		Must(b, incoming.Install(b.Context()))
+		b.awaitIndexes()
+	})
 	printBytes(parts, sent)
 }
 
@@ -117,12 +119,6 @@ func (b *returnBench) awaitIndexes() {
 		if Must(b, err); !slices.ContainsFunc(statuses, func(s index.Status) bool { return s.State != index.Ready }) {
 			return
 		}
-	}
-}
-
-func (b *returnBench) awaitConflicts() {
-	for b.asker.Conflicts().Lag() > 0 {
-		time.Sleep(20 * time.Millisecond)
 	}
 }
 

@@ -52,6 +52,8 @@ type IncomingDelta struct {
 	// The chunk being written. All of it is lost in a crash, and sent again.
 	chunk      *disk.Group
 	table      *store.Table
+	conflicts  *store.Table // nil until the chunk has one
+	listed     []string     // the part's Conflicts
 	held       *store.Records
 	versions   store.Cursor // in the record that held stands at, while that is split
 	joining    bool         // versions is set
@@ -89,6 +91,8 @@ type IncomingProgress struct {
 	Bytes      int64          // received, which Offer.Bytes only estimates
 	Complete   bool
 	Chunks     int
+	// ConflictChunks are the chunks that have a table of conflicts.
+	ConflictChunks []int `json:",omitempty"`
 	// Unread are this replica's holes. The incoming delta cannot remove what they hide, so they stay holes once it has been installed.
 	Unread store.Ranges
 }
@@ -98,6 +102,7 @@ type Transfers struct {
 	eng          *engine.Engine
 	members      *membership.Membership
 	dictionaries *dictionary.Dictionaries
+	conflicts    Conflicts
 	incoming     atomic.Pointer[IncomingDelta]
 	outgrown     atomic.Pointer[outgrown]
 	spares       spareList
@@ -107,8 +112,10 @@ type Transfers struct {
 func (t *Transfers) Incoming() *IncomingDelta { return t.incoming.Load() }
 
 // New returns an engine's part in state deltas. Recover must follow.
-func New(eng *engine.Engine, members *membership.Membership, dictionaries *dictionary.Dictionaries) *Transfers {
-	return &Transfers{eng: eng, members: members, dictionaries: dictionaries}
+func New(
+	eng *engine.Engine, members *membership.Membership, dictionaries *dictionary.Dictionaries, conflicts Conflicts,
+) *Transfers {
+	return &Transfers{eng: eng, members: members, dictionaries: dictionaries, conflicts: conflicts}
 }
 
 // Close lets go of the chunk that is being written. It is engine.Hooks.Closing.
@@ -224,6 +231,7 @@ func (s *IncomingDelta) Add(part Part) error {
 	}
 	own := s.eng.Origins().With(s.eng.Clock())
 	staged := 0
+	s.listed = part.Conflicts
 	s.pace.Yield()
 	err := part.Deltas.Each(s.origins, func(d *causal.Delta) error {
 		if staged++; staged%stepRecords == 0 {
@@ -286,6 +294,7 @@ func (s *IncomingDelta) join(d *causal.Delta, own causal.Cover) error {
 			s.reconcile(d, held.Sums, own)
 			err := cmp.Or(s.held.Err(), s.stage(d, held.Versions, own, false))
 			if err == nil {
+				err = s.listConflict(d.Key, held)
 				s.endRecord(d.Key, found)
 			}
 			return err
@@ -394,7 +403,7 @@ func (s *IncomingDelta) openChunk() (err error) {
 func (s *IncomingDelta) closeChunk() error {
 	s.Unread = store.Union(append(s.Unread, s.held.Holes().Records()...))
 	defer s.chunk.Abandon()
-	err := errors.Join(s.table.Close(), s.held.Close())
+	err := errors.Join(s.table.Close(), s.closeConflicts(), s.held.Close())
 	s.chunk.Write(s.chunkPath(s.Chunks, "queue"), s.queue)
 	if s.table, s.held, s.queue, s.chunkBytes = nil, nil, s.queue[:0], 0; err != nil {
 		return err
@@ -402,7 +411,11 @@ func (s *IncomingDelta) closeChunk() error {
 	s.Chunks, s.StagedAt = s.Chunks+1, s.eng.Session()
 	s.chunk.AddDir(s.eng.Path(IncomingDir))
 	s.chunk.Save(s.eng.Path(IncomingDir, progressFile), s.IncomingProgress)
-	return s.chunk.Commit()
+	if err := s.chunk.Commit(); err != nil {
+		return err
+	}
+	s.eng.Preview(s.tables())
+	return nil
 }
 
 // Pause keeps what has been staged so far, for when the sender is back.
@@ -423,7 +436,7 @@ func (s *IncomingDelta) release() {
 		_ = s.held.Close()
 	}
 	if s.table != nil {
-		_ = s.table.Close()
+		_, _ = s.table.Close(), s.closeConflicts()
 		s.chunk.Abandon()
 	}
 	s.table, s.held = nil, nil

@@ -12,6 +12,13 @@ import (
 	"depotledger.example/depot/internal/storage/store"
 )
 
+// AwaitViews returns once the views would be current as soon as the incoming delta were installed, or have given that
+// up, or ctx ends. An install need not wait for it.
+func (s *IncomingDelta) AwaitViews(ctx context.Context) {
+	s.eng.Preview(s.tables())
+	s.eng.AwaitPreview(ctx)
+}
+
 // Install makes a complete incoming delta part of the replica in one atomic, durable step
 // (R9), and lets delivery go on. After engine.ErrClosed the next incarnation may install it, and
 // after any other error it must be discarded.
@@ -25,7 +32,8 @@ func (s *IncomingDelta) Install(ctx context.Context) error {
 	}
 	defer eng.Leave()
 	err := eng.Install(ctx, engine.Staged{
-		Tables: s.tables(), Scratch: eng.Path(IncomingDir, "retired"), Tombstones: queuedTombstones(eng, s.chunkPaths("queue")),
+		Tables: s.tables(), Conflicts: s.conflictTables(),
+		Scratch: eng.Path(IncomingDir, "retired"), Tombstones: queuedTombstones(eng, s.chunkPaths("queue")),
 		Sender:  store.Progress{Clock: offer.Clock, Hashes: offer.Hashes, Watermark: offer.Watermark, Lives: offer.Lives, Retiring: offer.Retirements},
 		Covered: s.offered(), Full: offer.Full, Unread: s.Unread, Holes: offer.Holes,
 		Inherit: func(tables engine.Tables) error { return s.transfers.members.Inherit(tables, offer.Roster) },
@@ -33,7 +41,9 @@ func (s *IncomingDelta) Install(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.transfers.outgrown.Store(nil)
+	if s.transfers.outgrown.Store(nil); offer.Checked != nil {
+		s.transfers.conflicts.Listed(s.Ask.Clock, offer.Clock, offer.Checked)
+	}
 	if err := s.Discard(); err != nil {
 		return err
 	}

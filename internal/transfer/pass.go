@@ -36,10 +36,12 @@ type pass struct {
 	asked   causal.Cover
 	split   store.Queued
 	holes   []store.Range // that the offer has named
+	listed  store.ConflictTable
 	send    func(Part) error
 	pace    budget.Pace
 
 	part    Part
+	keys    []string // of its deltas
 	deltas  causal.ColumnWriter
 	saved   int // by the envelopes in the part
 	yieldAt int // records read for the part
@@ -50,7 +52,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 	named, err := s.named(ask, after)
 	p := pass{
 		records: records, split: ask.Split, send: send, deltas: causal.ColumnWriter{Origins: s.Clock.Origins()},
-		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes, pace: s.scheduler.Copy(),
+		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes, listed: s.store.Conflicts(), pace: s.scheduler.Copy(),
 	}
 	var keys codec.Texts
 	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
@@ -101,6 +103,7 @@ func (p *pass) addStored(key string, wanted bool) error {
 
 func (p *pass) addDelta(d *causal.Delta) {
 	p.deltas.Add(*d)
+	p.keys = append(p.keys, d.Key)
 	for i := range d.Lacked {
 		p.saved += wide.Length(d.Lacked[i].Value) - len(d.Lacked[i].Value)
 	}
@@ -175,9 +178,10 @@ func (p *pass) flush() error {
 
 func (p *pass) sendPart() (err error) {
 	p.part.Deltas = p.deltas.Columns
+	p.part.Conflicts, _ = listedAmong(p.listed, p.keys) // the asker's sweep finds any that damage has hidden
 	p.pace.Wait(func() { err = p.send(p.part) })
 	p.pace.Yield()
-	p.part, p.saved, p.yieldAt = Part{}, 0, 0
+	p.part, p.keys, p.saved, p.yieldAt = Part{}, p.keys[:0], 0, 0
 	p.deltas.Reset()
 	return err
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/storage/disk"
@@ -49,7 +50,7 @@ func (t *Transfers) discardInstalled(s *IncomingDelta) error {
 		}
 		return s.Discard()
 	}
-	for _, table := range s.tables() {
+	for _, table := range slices.Concat(s.tables(), s.conflictTables()) {
 		if !disk.Exists(eng.Volume(), table) {
 			return s.Discard()
 		}

@@ -49,6 +49,8 @@ type Offer struct {
 	Holes store.Ranges
 	// Roster and Dictionaries stand in for any records of those in the Holes, and for dictionaries that are retired.
 	Roster, Dictionaries [][]byte
+	// Checked is Conflicts.Checked of the snapshot. It is nil if the parts list no conflicts, as on link 3.
+	Checked causal.Clock `json:",omitempty"`
 }
 
 // SameMoment reports whether two offers are of the same records. A sender with a full disk has no snapshot but
@@ -66,6 +68,8 @@ type Part struct {
 	Last    bool
 	Read    int // records that the sender read for it
 	Sent    int
+	// Conflicts are those of its keys that the sender lists as having one, in order.
+	Conflicts []string
 }
 
 // A Snapshot is the store at one moment. It stays on the disk, across restarts
@@ -75,6 +79,8 @@ type Snapshot struct {
 	name  string
 	store *store.Store
 	holes []store.Range // that were known when it was opened
+	// checked is Conflicts.Checked.
+	checked causal.Clock
 
 	scheduler *budget.Scheduler
 }
@@ -89,6 +95,7 @@ func (t *Transfers) TakeSnapshot(ctx context.Context, name string) (err error) {
 	if eng.Volume().Full() {
 		return engine.ErrDiskFull
 	}
+	t.conflicts.Save()
 	if err := eng.Barrier(ctx); err != nil {
 		return err
 	}
@@ -152,7 +159,10 @@ func (t *Transfers) OpenSnapshot(name string) (*Snapshot, error) {
 	if db.RetirementsLost() {
 		return nil, errors.Join(engine.ErrDamaged, engine.ErrRetirementsLost, db.Close())
 	}
-	return &Snapshot{Progress: db.Progress(), name: name, store: db, holes: db.Holes().Ranges(), scheduler: eng.Options().Budget.Scheduler()}, nil
+	return &Snapshot{
+		Progress: db.Progress(), name: name, store: db, holes: db.Holes().Ranges(),
+		checked: t.conflicts.Checked(db.Conflicts()), scheduler: eng.Options().Budget.Scheduler(),
+	}, nil
 }
 
 // Export writes the snapshot's files, each to the writer that next gives. It checks every
@@ -197,6 +207,7 @@ func (s *Snapshot) Offer(ask Ask) Offer {
 		Retirements: lacked,
 		Full:        full || s.store.Holes().Overlap(recheckKeys),
 		Holes:       s.holes,
+		Checked:     s.checked,
 		Records:     records,
 		Bytes:       int64(changed * float64(s.store.Size())),
 	}

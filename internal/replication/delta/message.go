@@ -5,6 +5,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -25,19 +26,25 @@ func parseAsk(payload []byte) (ask replica.Ask, after string, err error) {
 	return ask, after, r.Done()
 }
 
-func appendOffer(b []byte, o replica.Offer) []byte {
+func appendOffer(b []byte, o replica.Offer, link int) []byte {
 	b = o.Watermark.Append(o.Clock.Append(codec.AppendBytes(b, o.Snapshot)))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(o.Hashes.Append(b, o.Clock), o.Full), o.Records), o.Bytes)
 	b = appendValues(appendValues(codec.AppendList(b, o.Holes, store.Range.Append), o.Roster), o.Dictionaries)
-	return causal.AppendRetirements(o.Lives.Append(b, o.Clock), o.Retirements)
+	if b = causal.AppendRetirements(o.Lives.Append(b, o.Clock), o.Retirements); link != format.Previous {
+		b = o.Checked.Append(b)
+	}
+	return b
 }
 
-func parseOffer(payload []byte) (replica.Offer, error) {
+func parseOffer(payload []byte, link int) (replica.Offer, error) {
 	r := codec.NewReader(payload)
 	o := replica.Offer{Snapshot: string(r.Bytes()), Clock: causal.ReadClock(r), Watermark: causal.ReadClock(r)}
 	o.Hashes, o.Full, o.Records, o.Bytes = store.ReadHashes(r, o.Clock), r.Bool(), r.Uint(), int64(r.Uint()&(1<<63-1))
 	o.Holes, o.Roster, o.Dictionaries = store.Union(codec.ReadList(r, 2, store.ReadRange)), readValues(r), readValues(r)
 	o.Lives, o.Retirements = causal.ReadLives(r, o.Clock), causal.ReadRetirements(r)
+	if link != format.Previous {
+		o.Checked = causal.ReadClock(r)
+	}
 	if o.Snapshot == "" || !o.Clock.CoversAll(o.Watermark) {
 		r.Fail()
 	}
@@ -54,25 +61,19 @@ func readValues(r *codec.Reader) [][]byte {
 
 // appendAcceptance answers an offer. It says whether every key is wanted, and names any that are wanted whatever they hold.
 func appendAcceptance(b []byte, full bool, named []string) []byte {
-	return codec.AppendList(codec.AppendBool(b, full), named, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
+	return appendKeys(codec.AppendBool(b, full), named)
 }
 
 func parseAcceptance(payload []byte) (full bool, named []string, err error) {
 	r := codec.NewReader(payload)
-	full, named = r.Bool(), codec.ReadList(r, 1, func(r *codec.Reader) string { return string(r.Bytes()) })
+	full, named = r.Bool(), readKeys(r)
 	return full, named, r.Done()
 }
 
-// appendPart leaves out the values, which go ahead in a frame of their own.
-func appendPart(b []byte, p replica.Part) []byte {
-	b = codec.AppendBool(codec.AppendBytes(b, p.Through), p.Last)
-	b = codec.AppendUint(codec.AppendUint(b, p.Read), p.Sent)
-	return codec.AppendBytes(codec.AppendBytes(b, p.Deltas.Shapes), p.Deltas.Numbers)
+func appendKeys(b []byte, keys []string) []byte {
+	return codec.AppendList(b, keys, func(key string, b []byte) []byte { return codec.AppendBytes(b, key) })
 }
 
-func parsePart(payload []byte) (replica.Part, error) {
-	r := codec.NewReader(payload)
-	p := replica.Part{Through: string(r.Bytes()), Last: r.Bool(), Read: int(uint32(r.Uint())), Sent: int(uint32(r.Uint()))}
-	p.Deltas = causal.Columns{Shapes: r.Bytes(), Numbers: r.Bytes()}
-	return p, r.Done()
+func readKeys(r *codec.Reader) []string {
+	return codec.ReadList(r, 1, func(r *codec.Reader) string { return string(r.Bytes()) })
 }

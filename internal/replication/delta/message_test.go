@@ -2,11 +2,13 @@ package delta
 
 import (
 	"bytes"
+	"crypto/rand"
 	"runtime"
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/abridge"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/stability"
@@ -25,8 +27,53 @@ var reencoders = map[byte]func([]byte) ([]byte, error){
 		full, named, err := parseAcceptance(b)
 		return appendAcceptance(nil, full, named), err
 	},
-	wire.KindOffer: func(b []byte) ([]byte, error) { o, err := parseOffer(b); return appendOffer(nil, o), err },
-	wire.KindPart:  func(b []byte) ([]byte, error) { p, err := parsePart(b); return appendPart(nil, p), err },
+	wire.KindOffer: reencodeOffer(format.Current), onLink3 + wire.KindOffer: reencodeOffer(format.Previous),
+	wire.KindPart: reencodePart(format.Current), onLink3 + wire.KindPart: reencodePart(format.Previous),
+}
+
+const onLink3 = 128
+
+func reencodeOffer(link int) func([]byte) ([]byte, error) {
+	return func(b []byte) ([]byte, error) { o, err := parseOffer(b, link); return appendOffer(nil, o, link), err }
+}
+
+func reencodePart(link int) func([]byte) ([]byte, error) {
+	return func(b []byte) ([]byte, error) {
+		coder := partCoder{link: link}
+		p, err := coder.parse(partFrames{values: []byte{0}, rest: b})
+		if err != nil {
+			return nil, err
+		}
+		return coder.encode(p).rest, nil
+	}
+}
+
+func TestAPartsColumnsAreCompressedUnlessThatCannotHelp(t *testing.T) {
+	noise := make([]byte, 4000)
+	_, _ = rand.Read(noise)
+	for name, c := range map[string]struct {
+		values   []byte
+		bytesMax int
+	}{
+		"text":  {bytes.Repeat([]byte(`{"status":"fit"}`), 250), 100},
+		"noise": {noise, len(noise) + 1},
+		"huge":  {make([]byte, compressedBytesMax+1), compressedBytesMax + 2},
+		"none":  {nil, 1},
+	} {
+		coder := partCoder{link: format.Current}
+		frames := coder.encode(replica.Part{Deltas: causal.Columns{Values: c.values}})
+		if p, err := coder.parse(frames); err != nil || !bytes.Equal(p.Deltas.Values, c.values) || len(frames.values) > c.bytesMax {
+			t.Errorf("%s takes %d bytes, and reads back as %d: %v", name, len(frames.values), len(p.Deltas.Values), err)
+		}
+	}
+}
+
+func TestAColumnThatWouldExpandPastItsBoundIsRefused(t *testing.T) {
+	coder := partCoder{link: format.Current}
+	coder.appendColumn(nil, nil)
+	if _, err := coder.parseColumn(coder.compressor.EncodeAll(make([]byte, compressedBytesMax+1), []byte{1})); err == nil {
+		t.Error("it was expanded")
+	}
 }
 
 func samples() map[byte][]byte {
@@ -40,12 +87,23 @@ func samples() map[byte][]byte {
 		Reports:   []stability.Report{{Member: 7, Stamp: stamp, Claims: claims}, {Member: 8, Stamp: stamp}},
 		Delivered: clock.Dots(), Short: lower.Dots(),
 	}
+	offer := replica.Offer{
+		Snapshot: "s", Clock: clock, Hashes: store.Hashes{1: 1 << 40, 2: 1 << 50}, Watermark: lower, Full: true, Records: 1,
+		Bytes: 2, Checked: lower,
+	}
+	part := replica.Part{
+		Deltas:  causal.Columns{Shapes: bytes.Repeat([]byte("shapes"), 20), Numbers: []byte("numbers")},
+		Through: "k", Last: true, Read: 2, Sent: 1, Conflicts: []string{"j", "k"},
+	}
 	return map[byte][]byte{
 		wire.KindMessage: n.Append(nil, new(abridge.Abridger)),
 		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Full: true}, "after"),
 		wire.KindProceed: appendAcceptance(nil, true, []string{"k", "l"}),
-		wire.KindOffer:   appendOffer(nil, replica.Offer{Snapshot: "s", Clock: clock, Hashes: store.Hashes{1: 1 << 40, 2: 1 << 50}, Watermark: lower, Full: true, Records: 1, Bytes: 2}),
-		wire.KindPart:    appendPart(nil, replica.Part{Deltas: causal.Columns{Shapes: []byte("shapes"), Numbers: []byte("numbers")}, Through: "k", Last: true, Read: 2, Sent: 1}),
+		wire.KindOffer:   appendOffer(nil, offer, format.Current),
+		wire.KindPart:    (&partCoder{link: format.Current}).encode(part).rest,
+
+		onLink3 + wire.KindOffer: appendOffer(nil, offer, format.Previous),
+		onLink3 + wire.KindPart:  (&partCoder{link: format.Previous}).encode(part).rest,
 	}
 }
 

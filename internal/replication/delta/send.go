@@ -123,7 +123,7 @@ func (s *Sender) makeOffer(ctx context.Context, conn *transport.Conn, snapshot *
 	if err := s.Replica.Transfers().AddStandIns(ctx, snapshot, &offer); err != nil {
 		return false, nil, err
 	}
-	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer)); err != nil {
+	if err := conn.Send(wire.KindOffer, appendOffer(nil, offer, conn.Link)); err != nil {
 		return false, nil, err
 	}
 	payload, err := wire.Expect(conn, wire.KindProceed, wire.FrameBytesMax)
@@ -135,16 +135,14 @@ func (s *Sender) makeOffer(ctx context.Context, conn *transport.Conn, snapshot *
 }
 
 func (s *Sender) sendParts(ctx context.Context, conn *transport.Conn, snapshot *replica.Snapshot, ask replica.Ask, after string) error {
-	var frame []byte
+	coder := partCoder{link: conn.Link}
 	ping := func() error { return conn.Send(wire.KindPing, nil) }
 	return snapshot.Send(ask, ask.Full, after, func(part replica.Part) error {
 		s.Counters.RecordsRead.Add(uint64(part.Read))
 		s.Counters.RecordsSent.Add(uint64(part.Sent))
-		frame = appendPart(frame[:0], part)
-		conn.Queue(wire.KindValues, part.Deltas.Values)
-		conn.Queue(wire.KindPart, frame)
+		frames := coder.encode(part)
 		before := conn.Traffic().Sent.Load()
-		if err := conn.Flush(); err != nil {
+		if err := frames.send(conn); err != nil {
 			return err
 		}
 		return s.Bandwidth.Spend(ctx, int(conn.Traffic().Sent.Load()-before), ping)

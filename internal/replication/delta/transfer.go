@@ -36,6 +36,7 @@ func (e connError) Unwrap() error { return e.error }
 type inbound struct {
 	*transport.Conn
 	hangUp func()
+	coder  partCoder
 }
 
 // A Host is what a Receiver needs of the member around it.
@@ -244,7 +245,7 @@ func (r *Receiver) callSender(ctx context.Context, peer causal.MemberID, kind by
 	stopPings := wire.KeepOpen(ctx, conn, r.Round)
 	ctx, cancel := context.WithCancel(ctx)
 	r.Go(func() { r.hangUpIfHung(ctx, conn) })
-	return &inbound{conn, func() { cancel(); hangUp(); stopPings() }}, nil
+	return &inbound{conn, func() { cancel(); hangUp(); stopPings() }, partCoder{link: conn.Link}}, nil
 }
 
 // hangUpIfHung frees the sender, which holds trimming for as long as it is pinged, once this member has
@@ -274,7 +275,7 @@ func (in *inbound) hearOffer() (replica.Offer, error) {
 	if err != nil {
 		return replica.Offer{}, err
 	}
-	return parseOffer(payload)
+	return parseOffer(payload, in.Link)
 }
 
 // finishTransfer fills an incoming delta and installs it, or throws it away. Meanwhile the edits that must wait for it
@@ -289,6 +290,7 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 		defer in.hangUp()
 	}
 	if err == nil {
+		r.awaitViews(ctx, incoming, spool)
 		err = incoming.Install(ctx)
 	}
 	if err != nil {
@@ -314,6 +316,18 @@ func (r *Receiver) finishTransfer(ctx context.Context, incoming *replica.Incomin
 	}
 	r.Logger.Info("installed a state delta", "from", r.name(incoming.Sender), "full", incoming.Offer.Full)
 	return nil
+}
+
+// awaitViews holds back an install until the indexes are ready for it, or the spool can take no more.
+func (r *Receiver) awaitViews(ctx context.Context, incoming *replica.IncomingDelta, s *spool) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r.Go(func() {
+		for !s.standing().full && s.ctx.Err() == nil && signal.Sleep(ctx, r.Round) {
+		}
+		stop()
+	})
+	incoming.AwaitViews(ctx)
 }
 
 // fillIncoming receives parts until the incoming delta is complete, calling the sender again
@@ -419,15 +433,9 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 }
 
 func (in *inbound) receivePart() (replica.Part, error) {
-	values, err := wire.Expect(in.Conn, wire.KindValues, wire.FrameBytesMax)
+	frames, err := receiveFrames(in.Conn)
 	if err != nil {
 		return replica.Part{}, connError{err}
 	}
-	payload, err := wire.Expect(in.Conn, wire.KindPart, wire.RecordsBytesMax)
-	if err != nil {
-		return replica.Part{}, connError{err}
-	}
-	part, err := parsePart(payload)
-	part.Deltas.Values = values
-	return part, err
+	return in.coder.parse(frames)
 }

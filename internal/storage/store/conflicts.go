@@ -1,6 +1,9 @@
 package store
 
-import "depotledger.example/depot/internal/codec"
+import (
+	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/storage/sstable"
+)
 
 // A ConflictTable lists keys, and says how far it has been brought. It is made
 // from the records alone, so it is read without its holes, which are among those of the trimming queue.
@@ -21,6 +24,11 @@ func (b *Batch) ListConflict(key string, listed bool) {
 		value = []byte{1}
 	}
 	b.setOnce(conflictKey(key), value)
+}
+
+// ListConflict stages a key for the table of conflicts. Keys must come in increasing order, and no record among them.
+func (t *Table) ListConflict(key string) error {
+	return t.writer.Add(sstable.Entry{Key: conflictKey(key), Value: []byte{1}, Whole: true})
 }
 
 // Has reports whether a key is listed.

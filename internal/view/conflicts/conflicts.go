@@ -196,7 +196,7 @@ func (c *Conflicts) Run() {
 		}
 		worked, all := c.work(), !time.Now().Before(restlessDue)
 		h := c.checkSuspects(all)
-		h.busy = h.busy || c.eng.Staging() // which applies no edits, but needs the core
+		h.busy = h.busy || c.eng.Staging() // which may apply no edits, but needs the core
 		if all {
 			restlessDue = time.Now().Add(c.restAfter(worked(), h.busy, restlessRest))
 		}

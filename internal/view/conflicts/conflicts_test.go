@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/kv"
 	. "depotledger.example/depot/internal/replica/replicatest"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/view/conflicts"
 )
 
@@ -203,6 +204,33 @@ func TestAStateDeltaBringsConflictsAndResolvesThem(t *testing.T) {
 		d.Transfer(peer)
 		rounds(d, 2, 0)
 		wantConflicts(d, "", 1, Numbered(1))
+	})
+}
+
+// The sweep that follows an install cannot have run, since no time passes.
+func TestAStateDeltasConflictsAreListedAsSoonAsItIsInstalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, peer := NewDepot(t, 1), NewDepot(t, 2)
+		peer.Put("at the sender", "x", causal.Context{})
+		peer.Put("at the sender", "y", causal.Context{})
+		peer.Put("between them", "x", causal.Context{})
+		peer.Put("none", "x", causal.Context{})
+		peer.Patch(`{"a":1}`, causal.Context{})
+		d.Put("between them", "y", causal.Context{})
+		d.Patch(`{"b":1}`, causal.Context{})
+		rounds(peer, 3, 0)
+		justChecked(d)
+		d.Transfer(peer)
+		var listed []string
+		Must(t, d.Store().Conflicts().Each(store.Range{}, func(key string) bool {
+			listed = append(listed, key)
+			return true
+		}))
+		if want := []string{"at the sender", "between them"}; !slices.Equal(listed, want) {
+			t.Errorf("it lists %q, want %q", listed, want)
+		}
+		rounds(d, 3, 0)
+		wantConflicts(d, "", 2, "at the sender", "between them")
 	})
 }
 

@@ -30,25 +30,32 @@ const (
 // build checks some keys against their documents, and reports whether there were any that it could try. The indexes must have
 // reached the moment. Those that have been built go first, since queries count on them. Those that need the same keys next share one pass.
 func (s *Set) build(now *kv.Moment) (worked bool) {
-	p := s.nextPass(true)
+	p := s.nextPass(s.all(), true)
 	if len(p.builders) == 0 {
-		p = s.nextPass(false)
+		p = s.nextPass(s.all(), false)
 	}
+	return s.runPass(&p, now)
+}
+
+// runPass reports whether the pass had any keys that it could try.
+func (s *Set) runPass(p *pass, now *kv.Moment) (worked bool) {
 	if len(p.builders) == 0 || s.eng.Volume().Full() {
 		return false
 	}
 	p.set, p.now, p.pace = s, now, s.db.Pace()
-	if !p.sparse() && !s.eng.Options().Budget.Shared() {
+	if !s.eng.Options().Budget.Shared() {
 		p.ahead = bundlesAhead
 	}
-	s.unsynced.noteAll(now.Position)
+	if !p.previews() {
+		s.unsynced.noteAll(now.Position)
+	}
 	p.run()
 	return true
 }
 
 // nextPass chooses one among the indexes that have been built, or among those that have not.
-func (s *Set) nextPass(built bool) (p pass) {
-	for _, ix := range s.all() {
+func (s *Set) nextPass(indexes []*index, built bool) (p pass) {
+	for _, ix := range indexes {
 		switch table, keys, ok := ix.nextToCheck(s.round); {
 		case !ok || ix.Built != built || len(p.builders) > 0 && table != p.table:
 		case len(p.builders) == 0 || keys.From < p.keys.From:
@@ -89,7 +96,7 @@ type pass struct {
 	pace     budget.Pace
 	// Unless table is zero, the pass checks only the keys that it lists. Those that are left are in listed.
 	table  deltaTable
-	listed []string
+	listed []store.TableEntry
 	count  uint64 // of the keys that it has checked
 
 	// ahead is how many bundles may be parsed on other cores while the pass goes on.
@@ -100,6 +107,9 @@ type pass struct {
 }
 
 func (p *pass) sparse() bool { return p.table != deltaTable{} }
+
+// previews reports whether the table has only been staged, so that its changes must be merged with the records.
+func (p *pass) previews() bool { return p.table.Position == stagedPosition }
 
 func (p *pass) run() {
 	if p.sparse() && !p.list() {
@@ -149,13 +159,14 @@ func unlessEmpty(keys store.Range) []store.Range {
 // list reads a step's keys from the table, and reports whether it could. If not, all that the table may have are unchecked.
 func (p *pass) list() (ok bool) {
 	var err error
-	if p.listed, err = store.TableKeys(p.set.files, p.set.tablePath(p.table), p.keys, buildStepMax); err != nil {
+	p.listed, err = store.TableEntries(p.set.files, p.set.tablePath(p.table), p.keys, buildStepMax, p.previews())
+	if err != nil {
 		for _, b := range p.builders {
 			b.ix.uncheck(p.keys)
 			b.ix.dropStale(p.table, []store.Range{p.keys}, 0)
 		}
-	} else if len(p.listed) == buildStepMax {
-		p.keys.To = only(p.listed[buildStepMax-1]).To
+	} else if len(p.listed) > 0 {
+		p.keys.To = only(p.listed[len(p.listed)-1].Key).To
 	}
 	return err == nil
 }
@@ -195,7 +206,7 @@ func (p *pass) read() (checked store.Range, unreadable []store.Range, _ error) {
 	if records.Err() == nil || p.sparse() && len(p.listed) == 0 {
 		return p.keys, nil, nil
 	} else if p.sparse() {
-		checked.To = p.listed[0]
+		checked.To = p.listed[0].Key
 	}
 	rest := store.Range{From: checked.To, To: p.keys.To}
 	if hole, met := store.HoleMet(records.Err()); met {
@@ -222,11 +233,8 @@ func (p *pass) next(records *store.Records) (key string, ok bool) {
 	if p.listed = p.listed[min(p.count, 1):]; len(p.listed) == 0 {
 		return "", false
 	}
-	key = p.listed[0]
+	key = p.listed[0].Key
 	records.SkipTo(key)
-	for i := range p.builders {
-		p.builders[i].skipTo(key)
-	}
 	return key, records.Err() == nil
 }
 
@@ -238,22 +246,48 @@ func (p *pass) full() bool {
 
 // take checks the key that next has returned, or leaves it waiting. An error may be that of an earlier key.
 func (p *pass) take(key string, records *store.Records) (failed string, _ error) {
-	if p.sparse() && (!records.Valid() || records.Key() != key) {
-		for i := range p.builders {
-			p.builders[i].dropRowsBefore(only(key).To)
-		}
-		return "", nil
+	var record store.Record // a listed key may have none
+	if !p.sparse() || records.Valid() && string(records.PeekKey()) == key {
+		record = records.Record()
 	}
-	record := records.Record()
 	if err := records.Err(); err != nil {
 		record.Close()
 		return key, err
 	}
-	// A sparse pass cannot wait, since its next key moves the walks of the rows past this one's.
-	if full := p.filling().add(key, record); full || p.sparse() {
+	if p.previews() {
+		defer record.Close()
+		after, known := record.After(p.listed[0])
+		if !known {
+			p.putOff(key)
+			return "", nil
+		}
+		record = after
+	}
+	if p.filling().add(key, record) {
 		return p.send()
 	}
 	return "", nil
+}
+
+// putOff leaves a key of a preview to be checked after the install.
+func (p *pass) putOff(key string) {
+	for _, b := range p.builders {
+		b.ix.uncheck(only(key))
+	}
+}
+
+// give has the i-th builder take a record's row.
+func (p *pass) give(i int, record *bundled, next *row) {
+	b, key := &p.builders[i], record.key
+	if p.sparse() {
+		b.skipTo(key)
+	}
+	if p.previews() && p.set.eng.EditedAt(key) > b.ix.Position { // the copy has yet to follow those edits
+		next.readAt = p.now.Position
+	}
+	if b.add(key, next); !record.missing {
+		b.ix.Documents++
+	}
 }
 
 // A builder is one index's part of a pass.
@@ -271,7 +305,6 @@ func (b *builder) add(key string, next *row) {
 	}
 	if b.err == nil && b.rows.Err() == nil {
 		b.ix.replace(key, &old, next, 0)
-		b.ix.Documents++
 	}
 }
 

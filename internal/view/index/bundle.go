@@ -37,7 +37,8 @@ type bundle struct {
 type bundled struct {
 	key string
 	store.Record
-	parsed bool // or else its document must be merged
+	missing bool // its key is listed, and has no record
+	parsed  bool // or else its document must be merged
 }
 
 // add reports whether the bundle is then full.
@@ -46,7 +47,7 @@ func (b *bundle) add(key string, record store.Record) (full bool) {
 	for i := range whole.Versions {
 		b.patches, b.bytes = append(b.patches, whole.Versions[i].Value), b.bytes+len(whole.Versions[i].Value)
 	}
-	b.records = append(b.records, bundled{key: key, Record: record})
+	b.records = append(b.records, bundled{key: key, Record: record, missing: narrow && whole.Empty()})
 	return !narrow || len(b.records) == bundleRecords || b.bytes > bundleBytes
 }
 
@@ -142,9 +143,8 @@ func (p *pass) checkAllBut(left int) (failed string, err error) {
 func (p *pass) check(record *bundled, rows []row) error {
 	if record.parsed {
 		for i := range p.builders {
-			b := &p.builders[i]
 			// A commit may sort a run or grow the memtable, and indexes that are built together all do so at the same document.
-			if b.add(record.key, &rows[i]); len(b.ix.writes) == 0 {
+			if p.give(i, record, &rows[i]); len(p.builders[i].ix.writes) == 0 {
 				p.pace.Yield()
 			}
 		}
@@ -152,11 +152,14 @@ func (p *pass) check(record *bundled, rows []row) error {
 	}
 	add := func(doc *document.Document) {
 		for i := range p.builders {
-			p.builders[i].add(record.key, new(rowOf(doc, p.builders[i].ix.Fields)))
+			p.give(i, record, new(rowOf(doc, p.builders[i].ix.Fields)))
 		}
 	}
 	err := p.now.Merge(p.set.ctx, record.key, record.Record, add)
-	if errors.As(err, new(dictionary.Undecodable)) {
+	if err != nil && p.previews() { // its dictionary may be in the state delta
+		p.putOff(record.key)
+		return nil
+	} else if errors.As(err, new(dictionary.Undecodable)) {
 		add(nil)
 		return nil
 	}

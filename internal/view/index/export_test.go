@@ -51,6 +51,12 @@ func (s *Set) AwaitAtMost(keys int64) { s.Paused(func() { s.awaitedKeys = keys }
 // ListAtMost sets how many keys a state delta may have, and still be checked key by key wherever they are dense.
 func (s *Set) ListAtMost(keys uint64) { s.Paused(func() { s.listedKeys = keys }) }
 
+// Copies counts those that are being prepared for a state delta.
+func (s *Set) Copies() (n int) {
+	s.Paused(func() { n = len(s.copies()) })
+	return n
+}
+
 // WithholdDescriptors leaves the indexes only so many more, until end.
 func (s *Set) WithholdDescriptors(left int64) (end func()) {
 	withheld := s.files.left.Swap(left) - left

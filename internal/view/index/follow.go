@@ -78,6 +78,11 @@ func (f *follower) retain(full bool) {
 			needed = min(needed, ix.saved().Position)
 		}
 	}
+	for _, c := range f.set.copies() {
+		if !full {
+			needed = min(needed, c.Position)
+		}
+	}
 	if f.log != nil {
 		f.log.Retain(needed)
 	}
@@ -192,10 +197,13 @@ func (f *follower) followReset(event *engine.Event, now *kv.Moment, indexes []*i
 	} else if !event.Repaired && event.Position == f.reached+1 { // and so it stands for no other entry
 		reset, listed = f.set.changedAt(event.Position, now)
 	}
+	scanned, sparse := f.set.scanWhereDense(reset, slices.Clone(listed), now)
 	for _, ix := range indexes {
-		if event.Repaired || event.Position > ix.Position {
+		if !event.Repaired && event.Position == ix.Previewed && event.Position > ix.Position {
 			ix.uncheck(reset...)
-			ix.noteStale(listed)
+		} else if event.Repaired || event.Position > ix.Position {
+			ix.uncheck(scanned...)
+			ix.noteStale(sparse)
 		}
 	}
 }

@@ -41,6 +41,8 @@ type checkpoint struct {
 	Unchecked store.Ranges
 	// Stale are more of those, which state deltas have changed, oldest first.
 	Stale []staleKeys `json:",omitempty"`
+	// Previewed is the position of a state delta whose tables were worked into the index before their install.
+	Previewed uint64 `json:",omitempty"`
 	// Built says that every key has been checked once. What is left to check was changed by a state delta or a repair.
 	Built     bool
 	Documents uint64 // read since the index was last complete
@@ -68,10 +70,13 @@ type index struct {
 	status  atomic.Pointer[Status]
 	// unproven says that an earlier opening has failed, and this one has saved nothing yet.
 	unproven atomic.Bool
+	// replaced says that a copy has taken its place, which a query that it has failed should try.
+	replaced atomic.Bool
 
 	ctx     context.Context // ends when it fails or closes
 	fail    context.CancelCauseFunc
 	queries sync.WaitGroup
+	closing sync.Once
 
 	// The set's lock guards the rest.
 	checkpoint
@@ -102,15 +107,19 @@ type index struct {
 
 // openIndex returns an index that follows the log from its checkpoint, or else is empty as of a moment. It has failed if neither can be had.
 func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
+	return s.openIndexIn(s.path(d.folder()), d, now)
+}
+
+func (s *Set) openIndexIn(dir string, d Declaration, now *kv.Moment) *index {
 	ix := &index{shape: shapeOf(d), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
 	ix.ctx, ix.fail = context.WithCancelCause(s.ctx)
 	ix.unsynced, ix.leases.held = &s.unsynced, map[version]lease{}
 	ix.memtableLimit = func() int64 { return s.memtableBytes(len(s.all())) }
-	err := s.load(ix, now)
+	err := s.load(ix, dir, now)
 	if isDamage(err) {
 		s.logger.Warn("an index cannot be used, and is built again", "index", d.Name, "because", err)
-		if err = disk.RemoveAll(s.files, s.path(d.folder())); err == nil {
-			err = s.load(ix, now)
+		if err = disk.RemoveAll(s.files, dir); err == nil {
+			err = s.load(ix, dir, now)
 		}
 	}
 	if err != nil {
@@ -122,10 +131,10 @@ func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
 }
 
 // load opens an index's tree. If the error wraps disk.ErrDamaged, the folder is of no use.
-func (s *Set) load(ix *index, now *kv.Moment) error {
+func (s *Set) load(ix *index, dir string, now *kv.Moment) error {
 	ix.checkpoint = checkpoint{Layout: layout, Position: now.Position, Seen: now.Session(), Unchecked: store.Ranges{ix.keys}}
 	tree, err := lsm.Open(lsm.Options{
-		FS: s.files, Dir: s.path(ix.folder()), MemtableBytes: s.memtableBytes(1), Budget: s.eng.Options().Budget,
+		FS: s.files, Dir: dir, MemtableBytes: s.memtableBytes(1), Budget: s.eng.Options().Budget,
 		Fences: [][]byte{{tableEntries}, {tableRows}}, StyleOf: styleOf, TierTables: tierTables,
 		// Compaction then gives every entry to the merge operator, which forgets its past.
 		Replicated: lsm.Range{From: []byte{tableEntries}, To: []byte{tableRows}},
@@ -189,7 +198,7 @@ func (ix *index) close() {
 	ix.queries.Wait()
 	ix.leases.expire(0)
 	if ix.tree != nil {
-		ix.tree.Close()
+		ix.closing.Do(ix.tree.Close)
 	}
 }
 

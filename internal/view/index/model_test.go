@@ -14,6 +14,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/transfer"
 	"depotledger.example/depot/internal/view/index"
 	"depotledger.example/depot/internal/view/index/indextest"
 )
@@ -27,6 +28,8 @@ type history struct {
 	depots   []*depot
 	contexts map[string][]causal.Context // that clients have read, at any depot
 	reached  map[string]int
+	// sending, unless it is nil, has the parts of the state deltas that are on their way. Each takes several steps.
+	sending map[causal.MemberID][]transfer.Part
 }
 
 func TestQueriesAnswerAsScansDoOnGeneratedHistories(t *testing.T) {
@@ -40,6 +43,9 @@ func TestQueriesAnswerAsScansDoOnGeneratedHistories(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			h := &history{random: rand.New(rand.NewPCG(seed, 0)), contexts: map[string][]causal.Context{}, reached: map[string]int{}}
+			if seed%2 == 1 {
+				h.sending = map[causal.MemberID][]transfer.Part{}
+			}
 			synctest.Test(t, func(t *testing.T) {
 				h.t = t
 				h.run()
@@ -52,7 +58,10 @@ func TestQueriesAnswerAsScansDoOnGeneratedHistories(t *testing.T) {
 		})
 	}
 	t.Cleanup(func() {
-		for _, rare := range []string{"an index found a conflict", "an index gave several pages", "a count came in parts", "a write was refused"} {
+		for _, rare := range []string{
+			"an index found a conflict", "an index gave several pages", "a count came in parts", "a write was refused",
+			"a state delta was previewed",
+		} {
 			if reached[rare] == 0 && !t.Failed() {
 				t.Errorf("in no history %s: %v", rare, reached)
 			}
@@ -85,8 +94,10 @@ func (h *history) step() {
 		h.write(d)
 	case roll < 70:
 		d.replay(other, 1+h.random.IntN(30))
-	case roll < 71 && !d.Clock().CoversAll(other.Clock()):
+	case roll < 71 && h.sending == nil && !d.Clock().CoversAll(other.Clock()):
 		d.Transfer(other.Depot)
+	case roll >= 90 && h.sending != nil && d != other:
+		h.transfer(d, other)
 	case roll < 73:
 		h.depots[d.member-1] = d.crash()
 	case roll < 76:
@@ -102,6 +113,30 @@ func (h *history) step() {
 		for range 4 {
 			h.query(d)
 		}
+	}
+}
+
+// transfer takes the next step of a depot's state delta, for which its indexes are copied however small it is.
+func (h *history) transfer(d, other *depot) {
+	d.indexes.ListAtMost(0)
+	switch incoming := d.Transfers().Incoming(); {
+	case incoming == nil:
+		_, h.sending[d.member] = d.Ask(other.Depot)
+	case !incoming.Complete:
+		for _, part := range h.sending[d.member] {
+			must(h.t, incoming.Add(part))
+		}
+		time.Sleep(time.Duration(h.random.IntN(2)) * time.Second)
+	case h.random.IntN(10) == 0:
+		must(h.t, incoming.Discard())
+	default:
+		if h.random.IntN(4) > 0 {
+			incoming.AwaitViews(h.t.Context())
+		}
+		h.reached["a state delta was previewed"] += d.indexes.Copies()
+		must(h.t, incoming.Install(h.t.Context()))
+		d.built()
+		must(h.t, d.indexes.CompareWithDocuments(h.t.Context()))
 	}
 }
 

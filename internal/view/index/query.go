@@ -95,6 +95,8 @@ func (s *Set) Query(ctx context.Context, q Query) (Answer, engine.Session, error
 		answer, session, err := s.search(ctx, pace, &q, &p, after)
 		if !errors.As(err, new(BuildingError)) {
 			return answer, session, err
+		} else if p.ix.replaced.Load() {
+			return s.Query(ctx, q)
 		}
 		refusal = cmp.Or(refusal, err)
 	}

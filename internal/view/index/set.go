@@ -63,6 +63,7 @@ type Set struct {
 	listedKeys  uint64
 	indexes     atomic.Pointer[[]*index] // in the order of their names; replaced with the lock
 	wake        signal.Nudge
+	staging     atomic.Pointer[staging] // nil unless a state delta has staged some tables
 
 	failures   rate.Sometimes // are logged
 	headStarts headStarts
@@ -79,6 +80,7 @@ type Set struct {
 	awaited  atomic.Int32 // by calls, for which a build makes way
 	follower follower
 	unsynced unsynced
+	preview  *preview  // nil unless a state delta is being staged, or has just been installed
 	bundles  []*bundle // spare, for builds
 	swept    bool      // no folder is left of an index that has been dropped
 	// reconciled says that the indexes are those that were last read, and no event followed since may have changed a declaration.
@@ -106,7 +108,9 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 	eng.OnUnlogged(func(u engine.Unlogged) {
 		s.annotator.forget()
 		s.keepDelta(u)
+		s.noteInstall(u.At.Position, u.Tables)
 	})
+	eng.SetPreviewer(s)
 	eng.OnBatch(s.annotator.Note)
 	db.SetAnnotator(s.annotator)
 	s.worker.Go(s.run)
@@ -119,6 +123,7 @@ func (s *Set) Close() {
 	s.worker.Wait()
 	s.lock.Lock()
 	defer s.lock.Unlock()
+	s.dropPreview()
 	for _, ix := range s.all() {
 		ix.close()
 	}
@@ -157,7 +162,7 @@ func (s *Set) run() {
 			rest = s.restAfter(time.Since(began) - (s.follower.queue.waited - waited))
 			if reached && !time.Now().Before(buildDue) && !shares.Starved() {
 				began := time.Now()
-				built = s.build(now)
+				built = s.stepPreview(now) || s.build(now)
 				buildDue = time.Now().Add(shares.GiveWay(time.Since(began)))
 			}
 			return err
@@ -204,6 +209,7 @@ func (s *Set) at(ctx context.Context, contexts bool, use func(now *kv.Moment) er
 	if err != nil {
 		return nil, err
 	}
+	s.reviewPreview(now)
 	if err := use(now); err != nil {
 		now.Close()
 		return nil, err
@@ -312,7 +318,8 @@ func (s *Set) sweep(kept []*index) error {
 	}
 	folders, err := s.files.List(s.path())
 	for _, folder := range folders {
-		if folder != deltasDir && !slices.ContainsFunc(kept, func(ix *index) bool { return ix.folder() == folder }) {
+		inUse := folder == deltasDir || folder == previewsDir && s.preview != nil
+		if !inUse && !slices.ContainsFunc(kept, func(ix *index) bool { return ix.folder() == folder }) {
 			err = errors.Join(err, disk.RemoveAll(s.files, s.path(folder)))
 		}
 	}

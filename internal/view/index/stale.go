@@ -48,7 +48,11 @@ func (s *Set) deltaPath(position uint64, name ...string) string {
 	return s.path(append([]string{deltasDir, strconv.FormatUint(position, 10)}, name...)...)
 }
 
+// tablePath needs the lock, if the table has only been staged.
 func (s *Set) tablePath(t deltaTable) string {
+	if t.Position == stagedPosition {
+		return s.preview.paths[t.Number]
+	}
 	return s.deltaPath(t.Position, fmt.Sprint(t.Number, ".keys"))
 }
 
@@ -87,7 +91,7 @@ func (s *Set) changedAt(position uint64, now *kv.Moment) (ranges []store.Range, 
 			listed = append(listed, staleKeys{table, store.Ranges{keys}, count})
 		}
 	}
-	return s.scanWhereDense(d.Ranges, listed, now)
+	return d.Ranges, listed
 }
 
 // scanWhereDense moves the tables of a large delta that list over a quarter of their keys to the ranges that are checked whole.
@@ -96,6 +100,7 @@ func (s *Set) scanWhereDense(ranges []store.Range, listed []staleKeys, now *kv.M
 	if (&checkpoint{Stale: listed}).staleCount() <= s.listedKeys {
 		return ranges, listed
 	}
+	ranges = slices.Clone(ranges)
 	listed = slices.DeleteFunc(listed, func(stale staleKeys) bool {
 		dense := 4*int64(stale.Left) > now.Bytes(stale.Keys[0])/usualRecordBytes
 		if dense {

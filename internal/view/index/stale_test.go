@@ -158,7 +158,7 @@ func TestALargeStateDeltaIsCheckedByAScan(t *testing.T) {
 		for n := range 500 {
 			other.patch(fmt.Sprintf("%04d", 2*n), []string{`{"digit":"even"}`, ""}[n%2])
 		}
-		d.Transfer(other.Depot)
+		d.indexes.Paused(func() { d.Transfer(other.Depot) }) // so that none of it is previewed
 		if read := d.built()[0].Documents; read < 700 {
 			t.Errorf("it has read %d documents, which are only those that changed", read)
 		}
