@@ -82,6 +82,7 @@ type Core struct {
 	dialer  dialer
 	hedges  hedges
 	heavy   heavyStreams
+	flaps   flaps
 	load    load
 	outlet  outlet
 	arrears arrears
@@ -100,6 +101,7 @@ func New(config Config) *Core {
 	c.dialer, c.load, c.outlet = dialer{c: c}, load{c: c}, outlet{c: c}
 	c.arrears = arrears{c: c}
 	c.heavy = heavyStreams{c: c, until: map[causal.MemberID]time.Time{}}
+	c.flaps = flaps{c: c, peers: map[causal.MemberID]flap{}}
 	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}, allowance: float64(c.HedgeBurst)}
 	c.repair = repair{c: c, stranded: causal.Clock{}, long: causal.Clock{}, records: map[causal.MemberID]*record{}}
 	c.repair.delta.staged = config.HasIncoming
@@ -122,6 +124,9 @@ func (c *Core) Step(now time.Time, event Event) {
 	case LinkUp:
 		c.linkUp(e)
 	case LinkDown:
+		if l := c.link(e.Peer); l != nil {
+			c.flaps.failed(l)
+		}
 		c.linkDown(e.Peer)
 	case Received:
 		if l := c.link(e.Peer); l != nil {
@@ -215,6 +220,7 @@ func (c *Core) tick(e Tick) {
 	c.countBehind()
 	c.priceSpool()
 	c.judgeReturns()
+	c.flaps.look()
 	if e.Traffic != nil {
 		c.outlet.look(e.Traffic)
 	}

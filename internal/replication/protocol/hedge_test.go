@@ -186,3 +186,20 @@ func TestALinkLingersLongestForALivePeerWhoseEditsQueueForItsCore(t *testing.T) 
 		}
 	}
 }
+
+func TestAPeerThatFailsTwiceIsAvoidedAsARelayUntilItHasBeenSoundForLong(t *testing.T) {
+	r := relayed(t)
+	r.dialer.neighbours = append(r.dialer.neighbours, near)
+	for failures, want := range []causal.MemberID{near, far} {
+		r.at = r.at.Add(r.Round / looksPerRound)
+		r.silence(time.Second)
+		r.pass(r.Calm + r.Round)
+		got, own := r.subscribedAt(origin), r.subscribedAt(near)
+		if !slices.Equal(got, []causal.MemberID{want}) || !slices.Equal(own, []causal.MemberID{near}) {
+			t.Errorf("after %d failures it takes the relayed edits from %v, and the peer's own from %v", failures+1, got, own)
+		}
+	}
+	if r.pass(r.FlapWindow); !slices.Equal(r.subscribedAt(origin), []causal.MemberID{near}) {
+		t.Errorf("long afterwards it takes the edits from %v", r.subscribedAt(origin))
+	}
+}

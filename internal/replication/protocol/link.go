@@ -29,7 +29,8 @@ type link struct {
 
 	// How the link is doing.
 	silence   time.Duration
-	quiet     bool // it has missed its heartbeats
+	quiet     bool      // it has missed its heartbeats
+	failedAt  time.Time // when it was last quiet
 	delay     queueDelay
 	flow      flow
 	slowUntil time.Time
@@ -183,7 +184,10 @@ func (c *Core) judgeLink(l *link) {
 	} else if l.delay.latest > c.LateAfter && l.backlog == nil {
 		l.heldUpUntil = c.now.Add(c.Calm)
 	}
-	if l.quiet = l.silence > tolerated; slow {
+	if l.quiet = l.silence > tolerated; l.quiet {
+		c.flaps.failed(l)
+	}
+	if slow {
 		l.slowUntil = c.now.Add(c.Calm)
 	}
 	c.priceLink(l)
@@ -214,7 +218,7 @@ func (c *Core) priceLink(l *link) {
 	switch {
 	case l.status.Phase != Live:
 		cost.Relay = Unreachable
-	case l.trails:
+	case l.trails || c.flaps.has(l.peer):
 		cost.Relay = 2 * c.Detour
 	case l.avoided:
 		cost.Relay = c.Detour

@@ -64,6 +64,8 @@ type Tuning struct {
 	LateAfter, SlowAfter, QuietAfter, Stall time.Duration
 	// Calm is how long trouble is remembered, so that routes do not flap.
 	Calm time.Duration
+	// A neighbour whose link fails twice within FlapWindow is avoided as a relay.
+	FlapWindow time.Duration
 	// Others avoid relaying by a member from the load Overloaded, until it is under Relieved.
 	// They differ by about what that saves it, or it would take up relaying only to be saturated again.
 	Overloaded, Relieved Load
@@ -121,7 +123,7 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		Room: 32 << 20, RoomMin: 64 << 10,
 
 		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
-		Stall: 3 * round, Calm: 10 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
+		Stall: 3 * round, Calm: 10 * round, FlapWindow: 60 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
 
 		QueuedAfter: max(round*7/10, 500*ms), ThinFor: 300 * round, ThinRate: 4 << 20, SpareWait: 2 * round, SpareHops: 6,
 		Span: 10 * round,
