@@ -242,6 +242,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | --- | --- | --- |
 | [Refuse at once a call that would wait too long](shed-calls.md) | 2027-01-10 | In force |
 | [Remember the ranges in which lists found only deleted keys](dead-ranges.md) | 2027-01-10 | In force |
+| [Avoid as a relay a neighbour that keeps failing](flapping.md) | 2027-01-10 | In force |
+| [Send a large value on one link at a time](large-values.md) | 2027-01-10 | In force |
 | [Read requests and frame answers ourselves](own-http.md) | 2027-01-10 | In force |
 | [Let a crowded record's writes go before its reads](hot-record-bursts.md) | 2027-01-10 | In force |
 | [An import remembers the lines that it has saved](import-progress.md) | 2027-01-10 | In force |

@@ -61,10 +61,11 @@ type Lane struct {
 
 	orders protocol.Outbound // the latest, without its changes
 	credit protocol.Credit
-	// held are the origins that have been stopped, for want of credit or until replayAt.
-	held     map[causal.Origin]bool
-	replay   causal.Clock // where each origin's replay ends
-	replayAt time.Time
+	// held are the origins that have been stopped, for want of credit, until replayAt, or as those in awaitsLine are.
+	held       map[causal.Origin]bool
+	awaitsLine map[causal.Origin]bool // their next batch has large values, and another link has the line
+	replay     causal.Clock           // where each origin's replay ends
+	replayAt   time.Time
 }
 
 // NewLane returns a lane with no members.
@@ -76,6 +77,7 @@ func NewLane(opts Options) *Lane {
 
 func (l *Lane) reset() {
 	l.members, l.held, l.replay, l.unsent = map[causal.MemberID]bool{}, map[causal.Origin]bool{}, causal.Clock{}, nil
+	l.awaitsLine = map[causal.Origin]bool{}
 	l.selection = l.Replica.Log().Select(l.Replica.Origins().Last) // the peer leaves out what is retired (R17)
 }
 
@@ -204,8 +206,8 @@ func (l *Lane) takeShort() []causal.Dot {
 type Progress struct {
 	// Moved says that the log has had new entries, and More that others may follow at once.
 	Moved, More bool
-	// Replayed says that the frame has edits of a replay or of the log's files. A replay may go on at ResumesAt if that
-	// is not zero.
+	// Replayed says that the frame has edits of a replay or of the log's files. A replay or a large value may go on
+	// at ResumesAt, if that is not zero.
 	Replayed  bool
 	ResumesAt time.Time
 	// AwaitsSync says that there are edits to send once the log is synced, and AwaitsTurn once other links have sent
@@ -260,6 +262,9 @@ func (l *Lane) Next(frame []byte) (_ []byte, p Progress) {
 			p.ResumesAt = l.replayAt
 		}
 	}
+	if len(l.awaitsLine) > 0 { // which is seldom much later than a replay may go on
+		p.ResumesAt = time.Now().Add(lineLookEvery)
+	}
 	if len(l.unsent) == 0 && !ownHeld {
 		l.passed = l.selection.Passed()
 	}
@@ -280,10 +285,15 @@ func (l *Lane) cut() int {
 // encode moves unsent entries to the frame, and holds the origins that have used up their credit.
 func (l *Lane) encode(frame []byte, p *Progress) []byte {
 	n, replayed, bytes := 0, 0, len(frame)
-	for ; n < len(l.unsent) && !l.Encoder.Lending(); n++ {
+	for n < len(l.unsent) && !l.Encoder.Lending() {
 		e := &l.unsent[n]
-		if p.AwaitsTurn = !l.Turn.take(len(e.Batch)); p.AwaitsTurn {
+		if hasLargeValues(e) && !l.Turn.lineFree() {
+			l.putBack(n)
+			continue
+		} else if p.AwaitsTurn = !l.Turn.take(len(e.Batch)); p.AwaitsTurn {
 			break
+		} else if n++; hasLargeValues(e) {
+			l.Turn.takeLine(len(e.Batch))
 		}
 		if frame = l.Encoder.Append(frame, packed.Batch{Plain: e.Batch, Bytes: e.Packed, Book: e.Book}); l.Encoder.Lending() {
 			bytes -= len(e.Batch)
@@ -347,8 +357,11 @@ func (l *Lane) hold(origin causal.Origin) {
 }
 
 func (l *Lane) release() {
+	if len(l.awaitsLine) > 0 && l.Turn.lineFree() {
+		clear(l.awaitsLine)
+	}
 	for origin := range l.held {
-		if l.credit.Allows(origin) && !l.awaitsPace(origin) {
+		if l.credit.Allows(origin) && !l.awaitsPace(origin) && !l.awaitsLine[origin] {
 			delete(l.held, origin)
 			l.selection.Allow(origin, wal.Endless)
 		}

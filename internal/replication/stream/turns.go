@@ -17,13 +17,16 @@ const (
 // Turns keeps a member's large batches from starving each other. A batch is one frame, and part of a frame is worth nothing.
 // On a slow line many at once silence each other's links, which are then dropped, and all begin again for ever.
 // So a peer whose link has failed under one waits for its turn, and the first to get the batch pass it on.
-// No other peer ever waits. It is safe for concurrent use.
+// No other peer waits, except for [Turn.lineFree]. It is safe for concurrent use.
 type Turns struct {
 	round time.Duration
 
 	mu     sync.Mutex
 	failed map[causal.MemberID]bool // until a large frame has gone quickly
 	slowAt map[*Turn]time.Time      // of the frames on their way
+	// lineHolder is sending a large value, and has the line to itself until lineUntil. It is nil if no link is.
+	lineHolder *Turn
+	lineUntil  time.Time
 }
 
 // NewTurns returns one member's. A frame is slow once it has taken a round.
@@ -87,6 +90,8 @@ func (t *Turn) Sent(err error) {
 func (t *Turn) end() {
 	t.turns.mu.Lock()
 	defer t.turns.mu.Unlock()
-	delete(t.turns.slowAt, t)
+	if delete(t.turns.slowAt, t); t.turns.lineHolder == t {
+		t.turns.lineHolder = nil
+	}
 	t.began = time.Time{}
 }
