@@ -92,7 +92,7 @@ func TestBadPatchesChangeNothing(t *testing.T) {
 			`{"a":` + strings.Repeat("[", 50_000),
 		},
 		tooLarge: {
-			many(document.FieldsMax+1, "null"), many(document.FieldsMax, "1"), `{"` + strings.Repeat("a", document.PathBytesMax) + `":1}`,
+			many(document.FieldsMax+1, "null"), `{"` + strings.Repeat("a", document.PathBytesMax) + `":1}`,
 			`{"a":"` + strings.Repeat("x", document.BytesMax) + `"}`, `{"a":"` + strings.Repeat("x", document.BytesMax-10) + `"}`,
 		},
 		notACounter: {`{"name":{"$inc":1}}`, `{"part":{"$inc":1}}`},
@@ -329,4 +329,16 @@ func (d *depot) spelling(key string, r *reply) []byte {
 	context, err := d.id.Signer().OpenContext(document.Prefix+key, r.is(200).Context)
 	d.must(err)
 	return context.Append(nil)
+}
+
+func TestADocumentIsRefusedOneFieldTooMany(t *testing.T) {
+	d := running(t)
+	for from := 0; from < document.DocumentFieldsMax; from += document.FieldsMax {
+		var fields []string
+		for i := from; i < min(from+document.FieldsMax, document.DocumentFieldsMax); i++ {
+			fields = append(fields, fmt.Sprintf(`"%d":1`, i))
+		}
+		d.patch("k", "{"+strings.Join(fields, ",")+"}").is(200)
+	}
+	d.patch("k", `{"more":1}`).refused(413, tooLarge)
 }

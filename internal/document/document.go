@@ -31,8 +31,10 @@ const (
 	PathBytesMax = causal.PathBytesMax
 	// OperandBytesMax is the longest text of a $max or a $min. Every read compares those that a field has.
 	OperandBytesMax = 1 << 10
-	// FieldsMax counts the members of all objects that are not in an array.
+	// FieldsMax is a patch's, and counts the members of all objects that are not in an array.
 	FieldsMax = 4096
+	// DocumentFieldsMax is the same for a document. It holds a set of 50,000, and their parts fit in half of MemoryMax.
+	DocumentFieldsMax = 50 << 10
 	// BytesMax is as for a plain value.
 	BytesMax = 1 << 20
 )

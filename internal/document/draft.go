@@ -98,6 +98,9 @@ type draft struct {
 
 // Prepare drafts the edit that a write makes. Afterwards d is of no further use, except for Field if w.ShowResult is set.
 func (d *Document) Prepare(w Write) (Drafted, error) {
+	if d.inventory != nil {
+		return d.inventory.prepare(w)
+	}
 	text := w.Patch
 	if text == nil {
 		text = []byte("null")
@@ -247,8 +250,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		return answer, ErrEmptied
 	case mayEmptyElsewhere && !d.doc.hasField():
 		return answer, fmt.Errorf("%w; this site has yet to get the fields that the context has seen, and cannot tell whether any would be left", ErrEmptied)
-	case after.fields > max(before.fields, FieldsMax):
-		return answer, fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, FieldsMax)
+	case after.fields > max(before.fields, DocumentFieldsMax):
+		return answer, fmt.Errorf("%w: a document may have at most %d fields", ErrTooLarge, DocumentFieldsMax)
 	case after.bytes > max(before.bytes, BytesMax) || len(d.Patch) > BytesMax:
 		return answer, fmt.Errorf("%w: a document may have at most %d bytes", ErrTooLarge, BytesMax)
 	case d.Patch != nil && d.doc.memory > max(memory, ownMemoryMax) && after.fields+after.bytes >= before.fields+before.bytes:

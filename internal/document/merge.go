@@ -25,19 +25,20 @@ var memoryMax, ownMemoryMax = MemoryMax, MemoryMax / 2
 
 // A Document is a record, read as the merge of its patches.
 type Document struct {
-	record   causal.Record
-	versions []*version // those that were read, in dot order
-	nodes    map[string]*node
-	spare    []node // are allocated together
-	memory   int
-	parsed   int // as in a Scratch
-	partial  bool
-	patches  Patches // all the record's, if it is partial
-	bases    []*part // that findBases has taken from the patches which were left out
-	err      error   // as in Err
-	unsure   bool
-	unread   bool                      // as in NoteUnreadable
-	rest     iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all
+	record    causal.Record
+	versions  []*version // those that were read, in dot order
+	nodes     map[string]*node
+	spare     []node // are allocated together
+	memory    int
+	parsed    int // as in a Scratch
+	partial   bool
+	patches   Patches // all the record's, if it is partial
+	bases     []*part // that findBases has taken from the patches which were left out
+	err       error   // as in Err
+	unsure    bool
+	unread    bool                      // as in NoteUnreadable
+	rest      iter.Seq[*causal.Version] // the record's other versions, if Merge was not given all
+	inventory *Inventory                // in place of all the rest, if it is from [Inventory.DocumentFor]
 }
 
 // A node is all that the versions have at one path.

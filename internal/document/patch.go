@@ -73,7 +73,7 @@ func Fits[T ~[]byte](patches []T) bool {
 			}
 		}
 	}
-	return len(paths) <= FieldsMax && size <= BytesMax
+	return len(paths) <= DocumentFieldsMax && size <= BytesMax
 }
 
 var (

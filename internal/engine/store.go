@@ -17,6 +17,7 @@ type Store interface {
 	Records(from string) *store.Records
 	SoundRecords(from string) *store.Records
 	RecordsAtFrontier(from string) (*store.Records, *causal.Frontier)
+	Tap(key string) *store.Tap
 	Moment() *store.Moment
 	MomentAtFrontier() (*store.Moment, *causal.Frontier)
 	Progress() store.Progress

@@ -33,10 +33,11 @@ const (
 // documents reads records as documents, and drafts the edits of their patches.
 // Everything else in a replica treats a document as it does any record.
 type documents struct {
-	db    *DB
-	large *semaphore.Weighted // held while a large one is merged, after its key's lock and never with the write lock
-	small *semaphore.Weighted // for reads that merge a small one
-	read  *mergedDocuments
+	db          *DB
+	large       *semaphore.Weighted // held while a large one is merged, after its key's lock and never with the write lock
+	small       *semaphore.Weighted // for reads that merge a small one
+	read        *mergedDocuments
+	inventories *inventories
 
 	atEdge bool // as in a [document.Write]
 }
@@ -184,11 +185,7 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
 func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
-	write := document.Write{
-		Patch: op.Value, Checked: op.checked != nil && bytes.Equal(op.checked, op.Value),
-		Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, EditOnly: op.EditOnly,
-		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f, AtEdge: d.atEdge,
-	}
+	write := d.writeOf(op, f, origin)
 	var validation *validation
 	if op.Schemas != nil {
 		validation = newValidation(op)
@@ -203,6 +200,15 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 	}
 	cost := draftCost{len(op.Value) + drafted.Size(), drafted.Work}
 	return &prepared{edit: drafted.Edit, thinned: drafted.Thinned, answer: drafted.Answer, origin: origin, cost: cost, refusal: err}
+}
+
+// writeOf returns an op as a document takes it, but for its schemas.
+func (d documents) writeOf(op Op, f *causal.Frontier, origin causal.Origin) document.Write {
+	return document.Write{
+		Patch: op.Value, Checked: op.checked != nil && bytes.Equal(op.checked, op.Value),
+		Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, EditOnly: op.EditOnly,
+		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f, AtEdge: d.atEdge,
+	}
 }
 
 // lockedValidationMax is about a millisecond. A document that costs more is validated without the write lock.

@@ -60,6 +60,7 @@ func New(eng *engine.Engine, values *dictionary.Values, members *membership.Memb
 	}
 	db.shapes.db = db
 	db.documents = documents{db: db, large: semaphore.NewWeighted(1), small: semaphore.NewWeighted(turnsMax), read: &mergedDocuments{db: db}}
+	db.documents.inventories = newInventories(eng.Options().Memory)
 	return db
 }
 

@@ -25,7 +25,7 @@ type shape struct {
 	ahead    *prepared     // what draftAhead has made of this shape, or nil
 	// unmeasured says that the record is too large to go through with the write lock, and that nothing else is known.
 	unmeasured bool
-	// onlyCrowded says that such a record is not large, and has only too many versions.
+	// onlyCrowded says that such a record is quick to write: it has only too many versions, or it has an inventory.
 	onlyCrowded bool
 	// dropped says that its request had no room for it, so the record must be read again with the write lock.
 	dropped bool
@@ -168,17 +168,19 @@ func (w *wideShapes) measure(ctx context.Context, ops []Op, held []shape) (err e
 }
 
 // measureOne drafts an op without the write lock.
-func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, _ error) {
+func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, err error) {
 	db := w.db
+	if document.IsKey(op.Key) {
+		if s.prepared = db.documents.prepareAddition(op); s.prepared == nil {
+			s.prepared, err = db.documents.prepareLarge(ctx, op)
+		}
+		return s, err
+	}
 	record, frontier, origin, err := db.eng.ReadToWrite(ctx, op.Key)
 	if err != nil {
 		return s, err
 	}
 	defer record.Close()
-	if document.IsKey(op.Key) {
-		err := db.documents.merge(ctx, op, record, func(doc *document.Document) { s.prepared = db.documents.prepare(op, doc, frontier, origin) })
-		return s, err
-	}
 	c := record.Cursor()
 	versions := func(yield func(*causal.Version, int) bool) {
 		for c.Valid() && yield(c.Head(), c.Length()) {
@@ -193,6 +195,8 @@ func (w *wideShapes) measureOne(ctx context.Context, op Op) (s shape, _ error) {
 func (w *wideShapes) read(key string) (shape, error) {
 	if s, measured := w.shapes[key]; measured {
 		return s, nil
+	} else if document.IsKey(key) && w.db.documents.inventories.has(key) { // so its record need not be read
+		return shape{unmeasured: true, onlyCrowded: true}, nil
 	}
 	s, err := w.db.shapes.readShape(key)
 	if w.room -= s.memory(); w.room < 0 && !s.unmeasured {

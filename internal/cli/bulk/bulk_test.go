@@ -18,7 +18,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	jsonpatch "github.com/evanphx/json-patch/v5"
+
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/document"
 )
 
 var parallel = Options{Parallel: 4}
@@ -394,13 +397,13 @@ func fields(prefix string, n int) string {
 // No one member can be made to hold documents past the limits, so its scan is stood in for.
 func TestExportRefusesByNameWhatAnImportCouldNotWrite(t *testing.T) {
 	half := `"` + strings.Repeat("x", client.MaxValueBytes/2) + `"`
-	full, conflict := fields("a", 4096), `"conflicts":[{"path":"/b","values":[{"value":%[1]s},{"value":[%[1]s]}]}]`
+	full, conflict := `{"set":`+fields("a", document.DocumentFieldsMax-1)+`}`, `"conflicts":[{"path":"/b","values":[{"value":%[1]s},{"value":[%[1]s]}]}]`
 	m := member{API: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/v1/kv" {
 			io.WriteString(w, `{"items":[]}`)
 			return
 		}
-		io.WriteString(w, `{"items":[{"key":"many","doc":`+fields("a", 4097)+`},{"key":"large","doc":{"a":`+half+`,"b":`+half+`}},
+		io.WriteString(w, `{"items":[{"key":"many","doc":`+fields("a", document.DocumentFieldsMax+1)+`},{"key":"large","doc":{"a":`+half+`,"b":`+half+`}},
 			{"key":"many-with-a-conflict","doc":`+full+`,`+fmt.Sprintf(conflict, "1")+`},
 			{"key":"large-with-a-conflict","doc":{},`+fmt.Sprintf(conflict, half)+`},{"key":"full","doc":`+full+`}]}`)
 	})}
@@ -412,8 +415,11 @@ func TestExportRefusesByNameWhatAnImportCouldNotWrite(t *testing.T) {
 		}
 	}
 	depot, rest := startMember(t).client(t), strings.Fields(out.String())
-	mustImport(t, depot, rest, parallel, Tally{Imported: 1})
-	wantExport(t, depot, []string{`{"key":"full","doc":` + full + `}`})
+	mustImport(t, depot, rest, parallel, Tally{Imported: 1 + document.DocumentFieldsMax/document.FieldsMax})
+	wantExport(t, depot, rest)
+	if got, err := depot.GetDoc(t.Context(), "full"); err != nil || !jsonpatch.Equal(got.Doc, []byte(full)) {
+		t.Errorf("the full document came back as %.100s (%v)", got.Doc, err)
+	}
 }
 
 // No one member can be made to hold siblings past its limits, so its scans are stood in for.

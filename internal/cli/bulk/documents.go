@@ -44,39 +44,59 @@ func patchesOf(doc client.Document) ([]json.RawMessage, error) {
 			if string(v.Value) == "null" { // an import would show the estimate beside it as certain
 				return nil, fmt.Errorf("the counter %s of the document %s has no known total: set it, and export again", c.Path, doc.Key)
 			}
-			patches = append(patches, spell(c.Patch(v.Value)))
+			patches = append(patches, split(spell(c.Patch(v.Value)))...)
 		}
 	}
 	if !document.Fits(patches) {
 		return nil, fmt.Errorf("the document %s has more than the %d fields or 1 MiB that an import can write: move some of its fields to another, or take a backup",
-			doc.Key, document.FieldsMax)
+			doc.Key, document.DocumentFieldsMax)
 	}
 	return patches, nil
 }
 
-// split returns patches that together make an object. A member counts a document without its punctuation, so a full one needs two.
+// split returns patches that together make an object. A document may have more fields than a patch,
+// and a member counts it without its punctuation, so a full one needs several.
 func split(object json.RawMessage) (patches []json.RawMessage) {
-	var members map[string]json.RawMessage
-	if len(object) <= document.BytesMax || json.Unmarshal(object, &members) != nil {
-		return []json.RawMessage{object}
+	for !document.Fits([]json.RawMessage{object}) {
+		var members map[string]json.RawMessage
+		if json.Unmarshal(object, &members) != nil {
+			break
+		}
+		some := takeFields(members, &room{bytes: document.BytesMax / 2, fields: document.FieldsMax})
+		if len(some) == 0 {
+			break
+		}
+		patches, object = append(patches, spell(some)), spell(members)
 	}
-	room := document.BytesMax / 2
-	first := takeFields(members, &room)
-	return []json.RawMessage{spell(first), spell(members)}
+	return append(patches, object)
 }
 
+// A room is what a patch may yet take.
+type room struct{ bytes, fields int }
+
 // takeFields moves out of an object those of its fields, at any depth, for which there is room.
-func takeFields(members map[string]json.RawMessage, room *int) map[string]json.RawMessage {
+func takeFields(members map[string]json.RawMessage, left *room) map[string]json.RawMessage {
 	taken := map[string]json.RawMessage{}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
-		var inner map[string]json.RawMessage
-		if size := len(name) + len(members[name]); size <= *room {
-			taken[name], *room = members[name], *room-size
+		if left.fields == 0 {
+			break
+		}
+		var inner, some map[string]json.RawMessage
+		left.fields--
+		if bytes.HasPrefix(members[name], []byte("{")) && json.Unmarshal(members[name], &inner) == nil && len(inner) > 0 {
+			some = takeFields(inner, left)
+		}
+		switch size := len(name) + len(members[name]); {
+		case len(inner) > 0 && len(some) > 0:
+			taken[name], members[name], left.bytes = spell(some), spell(inner), left.bytes-len(name)
+		case len(some) > 0:
+			taken[name], left.bytes = spell(some), left.bytes-len(name)
 			delete(members, name)
-		} else if json.Unmarshal(members[name], &inner) == nil {
-			if some := takeFields(inner, room); len(some) > 0 {
-				taken[name], members[name] = spell(some), spell(inner)
-			}
+		case len(inner) == 0 && size <= left.bytes:
+			taken[name], left.bytes = members[name], left.bytes-size
+			delete(members, name)
+		default:
+			left.fields++
 		}
 	}
 	return taken

@@ -102,6 +102,7 @@ func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
 	s.dead.cut(b.entries)
+	s.feedTaps(b.entries)
 	b.applied(position, s.tree.Apply(b.entries))
 	s.mu.Unlock()
 	if cap(b.bytes) <= reusedBytesMax {

@@ -20,9 +20,8 @@ const deadRangesMax = 128
 // the two. So a range begins as a suspect, from which each edit cuts its key. It is proven once a listing finds it dead
 // at a moment when it was already a suspect. Edits go on cutting it. See journal/dead-ranges.md.
 type deadRanges struct {
-	all       []deadRange // in order, and apart. Moments share it, so it is replaced and never changed
-	reports   uint64      // so far
-	suspended int         // calls that may be changing records without a batch
+	all     []deadRange // in order, and apart. Moments share it, so it is replaced and never changed
+	reports uint64      // so far
 }
 
 type deadRange struct {
@@ -60,9 +59,6 @@ func (r deadRange) empty() bool { return r.From >= r.To }
 
 // add takes in a range that was dead at a moment when there had been so many reports.
 func (d *deadRanges) add(dead Range, reportsThen uint64) {
-	if d.suspended > 0 {
-		return
-	}
 	d.reports++
 	all := make([]deadRange, 0, len(d.all)+2)
 	keep := func(r deadRange, from, to string) {
@@ -110,17 +106,4 @@ func withoutStalest(all []deadRange) []deadRange {
 		}
 	}
 	return slices.Delete(all, stalest, stalest+1)
-}
-
-// suspendDeadRanges forgets them, and has none noted until resume is called. It is for whatever changes records without a batch.
-func (s *Store) suspendDeadRanges() (resume func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.dead.all = nil
-	s.dead.suspended++
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.dead.suspended--
-	}
 }

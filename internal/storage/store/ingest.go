@@ -110,7 +110,7 @@ func (s *Store) Ingest(ctx context.Context, tables []string, scratch string, p P
 func (s *Store) ingest(ctx context.Context, link func(metadata []byte) error, retirements []causal.Retirement, change func(*Progress)) error {
 	s.ingesting.Lock()
 	defer s.ingesting.Unlock()
-	defer s.suspendDeadRanges()()
+	defer s.beginUnbatched()()
 	// A flush that began meanwhile would be installed later, with the clock as it was before.
 	_, err := s.beginFlush(ctx, func(earlier lsm.Flush) error {
 		// An ingest could otherwise outlive, in a crash, writes that came before it.

@@ -103,7 +103,9 @@ func (l *Listing) endRun() {
 	if s := l.moment.store; l.deadKeys >= deadKeysMin && l.moment.sound {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.dead.add(l.run, l.moment.deadReports)
+		if s.unbatched == 0 {
+			s.dead.add(l.run, l.moment.deadReports)
+		}
 	}
 	l.deadKeys = 0
 }

@@ -76,11 +76,13 @@ type Store struct {
 	retirements     atomic.Pointer[causal.Retirements] // replaced only with mu
 	retirementsLost atomic.Bool
 
-	mu       sync.Mutex // keeps progress in step with the memtable
-	progress Progress
-	heads    headQueue
-	dead     deadRanges
-	flushAt  int64 // the size at which this memtable is full
+	mu        sync.Mutex // keeps progress in step with the memtable
+	progress  Progress
+	heads     headQueue
+	dead      deadRanges
+	taps      map[string]*Tap
+	unbatched int   // calls of beginUnbatched that have not ended
+	flushAt   int64 // the size at which this memtable is full
 }
 
 const (
@@ -96,7 +98,7 @@ const (
 // Open opens or makes the store in opts.Dir.
 func Open(opts Options) (*Store, error) {
 	s := &Store{opts: opts, hot: newHotRecords(opts.Memory), lastFlush: make(chan lsm.Flush, 1), ingesting: signal.NewMutex()}
-	s.mirrored.s, s.heads.s = s, s
+	s.mirrored.s, s.heads.s, s.taps = s, s, map[string]*Tap{}
 	s.Idempotency.s = s
 	s.HashHistory = HashHistory{s: s, cached: map[causal.Dot]*hashRun{}}
 	s.lastFlush <- 0

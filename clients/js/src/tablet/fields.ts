@@ -5,7 +5,8 @@ import { type Ban, chooses, type Version } from "./record.js";
 import { refusal } from "./refusal.js";
 
 // The limits of docs/data-model.md. A home would refuse a patch beyond them, and its stream would then wait for ever.
-export const fieldsMax = 4096;
+const fieldsMax = 4096;
+export const documentFieldsMax = 50 * 1024;
 const depthMax = 32;
 const pathBytesMax = 1024;
 const operandBytesMax = 1024;

@@ -3,7 +3,7 @@ import { common, hasAncestors, joined, noAncestry, only, through } from "./ances
 import { byteLength } from "./codec.js";
 import { blind, type Context, contextOf, decodeContext, type Moment } from "./context.js";
 import { continuedBy, layOver, type Signature, type Write } from "./effect.js";
-import { competes, type Field, fieldsMax, isExtreme, parsePatch, Scope } from "./fields.js";
+import { competes, documentFieldsMax, type Field, isExtreme, parsePatch, Scope } from "./fields.js";
 import { type Intent, valueBytesMax } from "./intent.js";
 import { Merged, type Node } from "./merge.js";
 import { fits64Bits, integer, sameType } from "./order.js";
@@ -224,8 +224,9 @@ function checkExtreme(field: Field, node: Node): void {
 /** Concurrent patches can take a document past its limits, and then any patch passes that makes it no larger. */
 function checkDocumentSize(was: Merged, is: Merged): void {
   const [before, after] = [was.size(), is.size()];
-  if (after.fields > Math.max(before.fields, fieldsMax) || after.bytes > Math.max(before.bytes, valueBytesMax)) {
-    throw refusal("too_large", `a document may have at most ${fieldsMax} fields and ${valueBytesMax} bytes`);
+  const tooManyFields = after.fields > Math.max(before.fields, documentFieldsMax);
+  if (tooManyFields || after.bytes > Math.max(before.bytes, valueBytesMax)) {
+    throw refusal("too_large", `a document may have at most ${documentFieldsMax} fields and ${valueBytesMax} bytes`);
   }
 }
 
