@@ -66,7 +66,7 @@ type timelyBody struct {
 }
 
 func (b timelyBody) Read(p []byte) (int, error) {
-	if b.sendBy != nil && b.sendBy.left() <= 0 {
+	if b.sendBy.left() <= 0 {
 		return 0, errors.New("it is too late to send the write again")
 	}
 	return b.Reader.Read(p)
@@ -211,7 +211,10 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 	if req.writes() {
 		// With a body that it can rewind, or none, net/http resends a write that
 		// has an idempotency key, and hides the attempt that is in doubt.
-		r.Body, r.GetBody = io.NopCloser(timelyBody{bytes.NewReader(req.body), req.sendBy}), nil
+		r.Body, r.GetBody = io.NopCloser(bytes.NewReader(req.body)), nil
+		if req.sendBy != nil { // only then, since net/http sends the head by itself unless it knows the body's type
+			r.Body = io.NopCloser(timelyBody{r.Body, req.sendBy})
+		}
 	}
 	resp, err := c.opts.HTTPClient.Do(r)
 	if err != nil {
