@@ -155,19 +155,37 @@ func (a *answer) item(it replica.Item, most int) {
 		a.raw(`,"partial":true`)
 	}
 	a.raw(`,"siblings":[`)
-	n := 0
+	n, more := 0, true
+	for ; more && n < len(it.Siblings); n++ {
+		more = a.nthSibling(it.Key, &it.Siblings[n], n, most)
+	}
+	if more && it.Rest != nil {
+		a.restOf(replica.Item{Key: it.Key, Rest: it.Rest}, n, most)
+	}
+	a.raw("]}")
+}
+
+// restOf writes the siblings that follow the first n. It is apart from item, since its loop moves a whole item to the heap.
+//
+//go:noinline
+func (a *answer) restOf(it replica.Item, n, most int) {
 	for v, err := range it.All() {
 		if err != nil {
 			a.abort(err)
+		} else if !a.nthSibling(it.Key, &v, n, most) {
+			return
 		}
-		if n++; n > 1 {
-			a.raw(",")
-		}
-		if a.sibling(it.Key, &v); !a.spill() || n == most {
-			break
-		}
+		n++
 	}
-	a.raw("]}")
+}
+
+// nthSibling writes one that follows n others, and reports whether another may follow it.
+func (a *answer) nthSibling(key string, v *causal.Version, n, most int) bool {
+	if n > 0 {
+		a.raw(",")
+	}
+	a.sibling(key, v)
+	return a.spill() && n+1 != most
 }
 
 func (a *answer) items(items []replica.Item) {
