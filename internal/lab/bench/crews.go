@@ -17,14 +17,16 @@ import (
 // The first third of the timed load shows their usual times, and the scene is played in the rest.
 type CrewsFirst struct {
 	Setting `embed:""`
-	Scene   string `arg:"" enum:"watches,readers,batches,peers,calls" help:"What goes on beside the crews: one of ${enum}."`
+	Scene   string `arg:"" enum:"watches,readers,batches,peers,calls,hot" help:"What goes on beside the crews: one of ${enum}."`
 
 	OwnRate     float64       `default:"300" help:"How much of --rate is the measured member's crews."`
-	Stream      float64       `default:"25000" help:"More edits a second, in batches at the first member. Not in the scenes batches and calls."`
+	Stream      float64       `default:"25000" help:"More edits a second, in batches at the first member. Not in the scenes batches, calls and hot."`
 	Watches     int           `default:"5000" help:"In the scene watches."`
 	Readers     []string      `default:"scan,scan,scan,scan,export,backup,verify,query" enum:"scan,export,backup,verify,query" help:"In the scene readers: any of ${enum}. Queries need --documents."`
 	Hold        time.Duration `default:"4s" help:"In the scene peers: for how long the stream is dammed, each time, before it comes at once."`
 	Connections int           `default:"20000" help:"In the scene calls."`
+	Factor      float64       `default:"3" help:"In the scene calls: how many times its capacity the member is offered."`
+	GiveUp      time.Duration `default:"30s" help:"In the scene calls: when a client gives up a call, and its connection. The Go client's default."`
 }
 
 // Measure runs the benchmark.
@@ -68,7 +70,7 @@ func (b CrewsFirst) Measure(ctx context.Context, log io.Writer) (*report.Sheet, 
 // scenes returns the chosen scene, and the stream of other depots' edits that goes with it.
 func (b CrewsFirst) scenes(r *rig, s *scene.Stage) (beside scene.Scene, stream *scene.Batches) {
 	stream = &scene.Batches{Stage: s, Name: "stream", To: r.clients[0], Size: 100, Rate: b.Stream}
-	if slices.Contains([]string{"batches", "calls"}, b.Scene) {
+	if slices.Contains([]string{"batches", "calls", "hot"}, b.Scene) {
 		stream.Rate = 0
 	}
 	return map[string]scene.Scene{
@@ -76,7 +78,10 @@ func (b CrewsFirst) scenes(r *rig, s *scene.Stage) (beside scene.Scene, stream *
 		"readers": &scene.Readers{Stage: s, Kinds: b.Readers, Documents: b.Documents},
 		"batches": &scene.Batches{Stage: s, Name: "bulk", To: s.Client, Size: 1000, Rate: scene.FlatOut},
 		"peers":   &dam{Stage: s, rig: r, hold: b.Hold},
-		"calls":   &scene.Flood{Stage: s, Connections: b.Connections, ClusterDir: r.Dir + "/cluster"},
+		"hot":     &scene.Hot{Stage: s},
+		"calls": &scene.Flood{
+			Stage: s, Connections: b.Connections, Factor: b.Factor, Patience: b.GiveUp, ClusterDir: r.Dir + "/cluster",
+		},
 	}[b.Scene], stream
 }
 

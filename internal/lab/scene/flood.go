@@ -24,10 +24,8 @@ import (
 const (
 	// The member's capacity is what it serves to calmConnections in calmTime.
 	calmConnections, calmTime = 256, 4 * time.Second
-	// floodFactor times its capacity is what the member is then offered.
-	floodFactor = 3
-	// These are the Go client's patience with an attempt, and the kubelet's with a probe.
-	callPatience, probePatience = 30 * time.Second, time.Second
+	// probePatience is the kubelet's.
+	probePatience = time.Second
 )
 
 // floodShares are each token's part of the calls and of the connections. Each asks for more than its fair share.
@@ -38,7 +36,9 @@ var floodShares = [...]float64{0.7, 0.1, 0.1, 0.1}
 type Flood struct {
 	*Stage
 	Connections int
-	ClusterDir  string // from which its tokens are made
+	Factor      float64       // times its capacity is what the member is offered
+	Patience    time.Duration // of each call
+	ClusterDir  string        // from which its tokens are made
 
 	tokens [len(floodShares)]string
 	served [len(floodShares)]atomic.Int64
@@ -66,7 +66,7 @@ func (f *Flood) Play(ctx context.Context) error {
 	var prober sync.WaitGroup
 	defer prober.Wait()
 	prober.Go(func() { f.probe(ctx) })
-	f.rates, err = f.offer(ctx, floodFactor*f.capacity, f.Connections, f.Plan.End())
+	f.rates, err = f.offer(ctx, f.Factor*f.capacity, f.Connections, f.Plan.End())
 	return err
 }
 
@@ -150,13 +150,13 @@ func (c *floodConn) call() error {
 func (c *floodConn) exchange(method, key, body string) (status int, answer []byte, err error) {
 	if c.conn == nil {
 		// From one address, the kernel's search for a free port would fill the lab's cores.
-		dialer := net.Dialer{Timeout: callPatience, KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 255, 0, byte(1+rand.N(250)))}}
+		dialer := net.Dialer{Timeout: c.Patience, KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 255, 0, byte(1+rand.N(250)))}}
 		if c.conn, err = dialer.Dial("tcp", strings.TrimPrefix(c.Member.URL, "http://")); err != nil {
 			return 0, nil, err
 		}
 		c.in = bufio.NewReaderSize(c.conn, 1<<10)
 	}
-	c.conn.SetDeadline(time.Now().Add(callPatience)) // if the socket is closed, the write says so
+	c.conn.SetDeadline(time.Now().Add(c.Patience)) // if the socket is closed, the write says so
 	const request = "%s /v1/kv/%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
 	if _, err := fmt.Fprintf(c.conn, request, method, key, c.tokens[c.token], len(body), body); err != nil {
 		return 0, nil, err

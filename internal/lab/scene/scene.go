@@ -1,5 +1,5 @@
-// Package scene plays the clients that compete with a member's crews: many watches, full scans, bulk writes and a flood
-// of calls. Each scene checks its own answers, and adds its figures to the run's.
+// Package scene plays the clients that compete with a member's crews: many watches, full scans, bulk writes, a hot
+// record and a flood of calls. Each scene checks its own answers, and adds its figures to the run's.
 package scene
 
 import (

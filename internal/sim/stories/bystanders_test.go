@@ -147,3 +147,32 @@ func TestALargeValueHoldsUpOtherMembersEditsForOnlyOneCopysTime(t *testing.T) {
 		c.Converge()
 	})
 }
+
+// Each writer's batch waits for the sync in progress, and then for its own.
+func TestASlowDiskIsNotTakenForASlowLineByBulkWriters(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: 64 << 20}, func(c *sim.Cluster) {
+		const syncTime, writers, batches, batchOps = 200 * time.Millisecond, 8, 12, 250
+		slow := c.Members[0]
+		settle(c)
+		slow.Disk.Slow(syncTime)
+		began := time.Now()
+		var bulk sync.WaitGroup
+		for writer := range writers {
+			bulk.Go(func() {
+				time.Sleep(time.Duration(writer) * syncTime / writers)
+				for batch := range batches {
+					ops := make([]replica.Op, batchOps)
+					for i := range ops {
+						ops[i] = replica.Op{Key: fmt.Sprint("bulk/", writer, "/", batch, "/", i), Value: make([]byte, 400)}
+					}
+					slow.Write(ops...)
+				}
+			})
+		}
+		bulk.Wait()
+		syncs := float64(time.Since(began)) / float64(syncTime) / batches
+		t.Log("syncs", syncs)
+		check(c, syncs < 3, "a batch took the time of %.1f syncs", syncs)
+	})
+}
