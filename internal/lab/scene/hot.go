@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/load"
 )
 
