@@ -166,6 +166,7 @@ func (m *member) round() {
 	}
 	m.nic.review(f)
 	m.replica.noteRound()
+	m.replica.positions.note(m.replica.has)
 	m.step(protocol.Round{
 		Round: stability.Round{Wall: f.time(), Clock: clock, Claim: clock, Watermark: m.replica.watermark},
 		Spare: m.machine.review(), Received: m.receivedBytes,

@@ -152,6 +152,7 @@ func (e *end) send(p *packet) int {
 	bytes := writeBytes + f.EditBytes*edits
 	if p.message != nil {
 		bytes += entryBytes * entries(p.message)
+		m.machine.charge(f.EntryCost * time.Duration(entries(p.message)))
 	}
 	packets := 1 + bytes/f.PacketBytes
 	bytes += packets * packetBytes

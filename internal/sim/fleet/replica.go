@@ -23,8 +23,9 @@ type replica struct {
 	spool, staged []int32
 
 	// The log lacks what the replica had in the oldest of its past rounds, and what state deltas have brought.
-	past  [][]int32
-	holes [][]span // by origin
+	past      [][]int32
+	holes     [][]span // by origin
+	positions positions
 
 	clock, watermark causal.Clock
 	clocked          []int32 // has, as far as clock shows it

@@ -78,7 +78,8 @@ type Machines struct {
 	FrameCost time.Duration `default:"60us" help:"To send a frame, and again to receive it."`
 	ScanCost  time.Duration `default:"20ns" help:"For each link to pass over an edit in the log."`
 	ReadCost  time.Duration `default:"1300ns" help:"To find and read an edit that was not sent as it came."`
-	EntryCost time.Duration `default:"200ns" help:"For each entry of a control message."`
+	PassCost  time.Duration `default:"15ns" help:"For a link that is behind to pass over an edit in the log's files."`
+	EntryCost time.Duration `default:"200ns" help:"For each entry of a control message, at each end."`
 	Slowest   float64       `default:"2" help:"How many times as long as the median the slowest machine takes."`
 
 	LogEdits  int     `default:"0" help:"How many of other members' edits a log holds. 0 is all."`
@@ -125,7 +126,7 @@ func (s Setting) scaled(t protocol.Tuning) (Setting, protocol.Tuning) {
 		return s, t
 	}
 	for _, cost := range []*time.Duration{&s.EditCost, &s.SendCost, &s.SaveCost, &s.ScanCost, &s.ReadCost,
-		&s.CompactionCost} {
+		&s.PassCost, &s.CompactionCost} {
 		*cost = scale(*cost, s.Scale)
 	}
 	for _, rate := range []*float64{&s.Rate, &s.DeltaRate, &t.NarrowRate, &t.BacklogRate, &t.BacklogRateMax} {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -246,10 +247,21 @@ func (w *writer) catchUp() {
 			if w.fillOldest(e); e.frameEdits == 0 {
 				return true
 			}
-			m.machine.charge(f.ReadCost * time.Duration(e.frameEdits))
+			m.machine.charge(f.ReadCost*time.Duration(e.frameEdits) + w.passCost(e))
 			return !w.send(e, nil)
 		})
 	}
+}
+
+// passCost is that of passing over all that was logged between the first and the last edit of a link's frame.
+// So an origin that has drifted apart from the link's others pays for a pass of its own.
+func (w *writer) passCost(e *end) time.Duration {
+	first, last := math.Inf(1), 0.0
+	for _, s := range e.frame {
+		first = min(first, w.m.replica.positions.of(s.origin, s.from+1))
+		last = max(last, w.m.replica.positions.of(s.origin, s.until))
+	}
+	return scale(w.m.f.PassCost, last-first)
 }
 
 // fillOldest fills a frame in the order in which the edits were made, which stands for the order of the log.
