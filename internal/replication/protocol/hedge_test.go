@@ -167,6 +167,7 @@ func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 		t.Errorf("the lingers are %d and %d times the usual", stretch(sound), stretch(overloaded))
 	}
 	r.fillCores()
+	r.queueFor(2*r.PromptWithin, 2)
 	if stretch(sound) != r.LingerStretch {
 		t.Errorf("with a full core, the linger is %d times the usual", stretch(sound))
 	}

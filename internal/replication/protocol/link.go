@@ -131,6 +131,7 @@ func (c *Core) receive(l *link, m *Message) {
 	if l.delay.note(c.now.Sub(l.opened), m.SentAt); l.delay.latest > c.LateAfter {
 		l.lateUntil = c.now.Add(c.Calm)
 	}
+	c.load.hear(l)
 	l.woken = l.woken || l.status.Phase != m.Phase || l.status.Spooling != m.Spooling || l.status.Limits != m.Limits
 	if m.Owes && !l.owes {
 		l.oweAcks()

@@ -15,14 +15,27 @@ type load struct {
 
 	cores   float64 // percent that no repair could have: a running mean, since flushes come and go
 	clients float64 // percent, by its own edits in the last round
+	// queued is the share of messages that have waited for longer than a detour takes: a running mean too, of each
+	// round's heard and waited.
+	queued        float64
+	heard, waited int
 	// These are the soonest end of an overload, and the end of edits queueing here or around.
 	overloadedUntil, patientUntil time.Time
+}
+
+// hear is told of each message.
+func (d *load) hear(l *link) {
+	if d.heard++; l.delay.latest > d.c.PromptWithin && l.backlog == nil {
+		d.waited++
+	}
 }
 
 func (d *load) measure(spare float64, ownEdits uint64) {
 	const rounds = 4 // that the mean is over
 	c := d.c
 	d.cores += (100*(1-spare) - d.cores) / rounds
+	d.queued += (float64(d.waited)/float64(max(1, d.heard)) - d.queued) / rounds
+	d.heard, d.waited = 0, 0
 	d.clients = float64(c.Overloaded) * float64(ownEdits) / (float64(c.HeavyEdits) * c.Round.Seconds())
 	d.judge()
 }
@@ -41,7 +54,14 @@ func (d *load) judge() {
 			saturated++
 		}
 	}
-	score := Load(min(max(d.cores, d.clients), float64(Saturated-1)))
+	// A full core whose work can wait is as good a relay as any, and each member that sheds adds a hop for many.
+	cores := d.cores
+	if d.score >= c.Overloaded && d.queued < c.QueuedMin {
+		cores = min(cores, float64(c.Relieved-1))
+	} else if d.queued < c.QueuedMax {
+		cores = min(cores, float64(c.Overloaded-1))
+	}
+	score := Load(min(max(cores, d.clients), float64(Saturated-1)))
 	if late > max(1, len(c.links)/2) {
 		score = Saturated
 	}

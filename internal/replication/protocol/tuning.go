@@ -69,6 +69,10 @@ type Tuning struct {
 	// Others avoid relaying by a member from the load Overloaded, until it is under Relieved.
 	// They differ by about what that saves it, or it would take up relaying only to be saturated again.
 	Overloaded, Relieved Load
+	// A full core overloads a member only once QueuedMax of its messages wait for longer than PromptWithin, and
+	// until under QueuedMin do.
+	PromptWithin         time.Duration
+	QueuedMin, QueuedMax float64
 	// HeavyEdits a second from its own clients make a member overloaded, however it copes.
 	HeavyEdits int
 
@@ -124,6 +128,7 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 
 		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
 		Stall: 3 * round, Calm: 10 * round, FlapWindow: 60 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
+		PromptWithin: 50 * ms, QueuedMin: 0.02, QueuedMax: 0.08,
 
 		QueuedAfter: max(round*7/10, 500*ms), ThinFor: 300 * round, ThinRate: 4 << 20, SpareWait: 2 * round, SpareHops: 6,
 		Span: 10 * round,

@@ -140,6 +140,14 @@ func TestHedgesGoRoundPathsThatFallSilent(t *testing.T) {
 	}
 }
 
+func TestMembersWhoseCoresAreFullOfWorkThatCanWaitGoOnRelaying(t *testing.T) {
+	t.Parallel()
+	r := run(t, "--members=57 --away=0 --rate=1000 --warmup=10s --duration=1s --sample=100 --filled=0.2 "+ideal, tuning())
+	if len(r.Hops) != 3 {
+		t.Errorf("the shares of edits by their hops are %v", r.Hops)
+	}
+}
+
 func TestAGroupsBacklogComesOnceAndHoldsUpNoLiveEdit(t *testing.T) {
 	t.Parallel()
 	const rate, backlog = 25_000, 4 * 25_000 / 60 * 30

@@ -167,9 +167,13 @@ func (m *member) round() {
 	m.nic.review(f)
 	m.replica.noteRound()
 	m.replica.positions.note(m.replica.has)
+	spare := m.machine.review()
+	if float64(m.index) < f.Filled*float64(f.Members) {
+		spare = 0
+	}
 	m.step(protocol.Round{
 		Round: stability.Round{Wall: f.time(), Clock: clock, Claim: clock, Watermark: m.replica.watermark},
-		Spare: m.machine.review(), Received: m.receivedBytes,
+		Spare: spare, Received: m.receivedBytes,
 	})
 	m.doAt(m.nextMultiple(f.tuning.Round), m.round)
 }

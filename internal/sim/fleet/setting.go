@@ -90,6 +90,8 @@ type Machines struct {
 	CompactionCost  time.Duration `default:"3us" help:"Their work for each edit."`
 	CompactionSpell time.Duration `default:"5s" help:"How long they run at a time."`
 
+	Filled float64 `default:"0" help:"The share of the members whose spare time all goes to work that can wait, as to an index that is behind."`
+
 	Stolen     float64       `default:"0.03" help:"The share of time for which the median core is paused, by its host or by the collector."`
 	StolenSkew float64       `default:"16" help:"The worst core's share over that."`
 	Pause      time.Duration `default:"3ms" help:"The median pause."`
@@ -113,7 +115,7 @@ func (s Setting) check() error {
 		return errors.New("times must be above zero")
 	case min(s.Scale, s.Skew, s.Slowest, s.StolenSkew) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync:
 		return errors.New("the worst of anything cannot be better than its median")
-	case min(s.Loss, s.Stolen, s.Compaction, s.Down) < 0 ||
+	case min(s.Loss, s.Stolen, s.Compaction, s.Down, s.Filled) < 0 ||
 		max(s.Down, s.Loss/100, s.Stolen*s.StolenSkew, s.Compaction) >= 1:
 		return errors.New("shares must be from zero to less than the whole")
 	}

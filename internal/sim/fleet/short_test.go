@@ -14,6 +14,8 @@ func TestMain(m *testing.M) {
 		"TestALostPacketHoldsUpItsLinkForOverARoundTrip",
 		"TestAnOverloadedFleetGoesOnTakingAllThatItCanAndIsThenLiveAgain",
 		"TestTheHalvesOfAFleetAreLiveAgainUnderLoadAfterASplitThatOutlastsTheLogs",
+		"TestMembersWhoseCoresAreFullOfWorkThatCanWaitGoOnRelaying",
+		"TestNoPairOfTroublesTrapsTheFleet",
 		"TestASeedReplaysExactly",
 		"TestHedgesGoRoundPathsThatFallSilent",
 		"TestReturningMembersGetLevelAndNoFasterThanTheirLinks",

@@ -1,0 +1,39 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replication/stability"
+)
+
+// queueFor plays some rounds with a full core, in which every message waits for some time.
+func (r *rig) queueFor(wait time.Duration, rounds int) {
+	for range rounds {
+		r.at = r.at.Add(r.Round)
+		for _, peer := range slices.Sorted(maps.Keys(r.peers)) {
+			r.step(Received{peer, Message{Status: r.peers[peer], SentAt: r.at.Sub(r.link(peer).opened) - wait}})
+		}
+		r.step(Round{Round: stability.Round{Clock: causal.Clock{}}, Spare: 0})
+	}
+}
+
+func TestAFullCoreShedsItsRelayingOnlyWhileItsMessagesWait(t *testing.T) {
+	r := relayed(t)
+	sheds := func() bool { return r.told[near].Load >= r.Overloaded }
+	if r.queueFor(r.PromptWithin/2, 20); sheds() {
+		t.Error("it sheds though it is prompt")
+	}
+	if r.queueFor(2*r.PromptWithin, 1); !sheds() {
+		t.Error("it relays though its messages wait")
+	}
+	if r.queueFor(0, int(r.Calm/r.Round)); !sheds() {
+		t.Error("it relays again too soon")
+	}
+	if r.queueFor(0, 2*int(r.Calm/r.Round)); sheds() {
+		t.Error("it never relays again")
+	}
+}
