@@ -13,12 +13,12 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/causal/abridge"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replication/packing"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/transport"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // linkTimeout outlasts any pause of a member that is given more than it can take.
@@ -158,7 +158,7 @@ func (p *peer) queueEdits() {
 			if m.First.Origin.Member() == p.id { // the member acknowledges no second route
 				p.credit.Spend(m.First, m.Last().Counter, len(m.encoded)+protocol.BatchOverhead)
 			}
-			p.frame, p.unsent[0] = p.encoder.Append(p.frame, packed.Batch{Plain: m.encoded}), nil
+			p.frame, p.unsent[0] = p.encoder.Append(p.frame, &wal.Entry{First: m.First, Edits: len(m.Edits), Batch: m.encoded}), nil
 		}
 		if len(p.frame) == 0 {
 			break

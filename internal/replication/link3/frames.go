@@ -3,6 +3,7 @@ package link3
 import (
 	"depotledger.example/depot/internal/frame"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // lentBytesMin is the least of a batch whose values are not copied, since every link sends it at once.
@@ -12,11 +13,11 @@ const lentBytesMin = 128 << 10
 type Encoder struct{ frame.Encoder }
 
 // Append is as in stream.Encoder.
-func (e *Encoder) Append(to []byte, b packed.Batch) []byte {
-	if len(b.Plain) >= lentBytesMin {
-		return e.Lend(to, b.Plain)
+func (e *Encoder) Append(to []byte, entry *wal.Entry) []byte {
+	if len(entry.Batch) >= lentBytesMin {
+		return e.Lend(to, entry.Batch)
 	}
-	return e.Encoder.Append(to, b.Plain)
+	return e.Encoder.Append(to, entry.Batch)
 }
 
 // A Decoder reads the frames of either lane. The zero value is ready.

@@ -57,13 +57,13 @@ type Codebooks struct {
 	learnt                []byte // only memory to pack in
 	links                 int    // at the last review
 	// kept has the latest batches that this member has packed, by the address of their plain bytes.
-	kept      map[*byte]packed.Batch
+	kept      map[*byte]ownBatch
 	keptBytes int
 }
 
 // NewCodebooks returns those of a member that has just started.
 func NewCodebooks() *Codebooks {
-	c := &Codebooks{learner: packed.NewPacker(empty), stride: 1, kept: map[*byte]packed.Batch{}}
+	c := &Codebooks{learner: packed.NewPacker(empty), stride: 1, kept: map[*byte]ownBatch{}}
 	c.current.Store(&edition{Codebook: empty})
 	return c
 }
@@ -143,18 +143,24 @@ func (c *Codebooks) forgetKept() {
 	c.keptBytes = 0
 }
 
+// An ownBatch is one that this member has packed, with the hash that it follows.
+type ownBatch struct {
+	packed.Batch
+	follows causal.Hash
+}
+
 // pack packs a batch with the current codebook, and learns from it. All links send a member's own batch at about the
 // same time, so they share one packing.
-func (c *Codebooks) pack(plain []byte) packed.Batch {
+func (c *Codebooks) pack(plain []byte) ownBatch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if b := c.kept[&plain[0]]; len(b.Plain) == len(plain) {
 		return b
 	}
-	b := packed.Batch{Plain: plain, Bytes: mustPack(c.learner, plain), Hash: causal.HashOf(plain)}
-	if len(plain) >= bulkBytes && c.wasteful() {
+	b := ownBatch{Batch: packed.Batch{Plain: plain, Hash: causal.HashOf(plain)}}
+	if b.Bytes, b.follows = mustPack(c.learner, plain); len(plain) >= bulkBytes && c.wasteful() {
 		c.extend()
-		b.Bytes = mustPack(c.learner, plain)
+		b.Bytes, _ = mustPack(c.learner, plain)
 	}
 	c.seen++ // so that a member which only sends renews its codebook too
 	if len(c.kept) >= keptMax || c.keptBytes >= keptBytesMax {

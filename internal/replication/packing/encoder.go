@@ -4,6 +4,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 const (
@@ -33,37 +34,36 @@ func NewEncoder(books *Codebooks) *Encoder {
 	return &Encoder{codebooks: books, wanted: map[uint64]int{}}
 }
 
-// Append appends to a frame a batch that has been parsed once, as those in a log have.
-func (e *Encoder) Append(frame []byte, b packed.Batch) []byte {
-	r := codec.NewReader(b.Plain)
-	origin, _, follows := causal.ReadDot(r).Origin, r.Uint(), causal.ReadHash(r)
-	if len(b.Plain) >= plainBytesMin {
-		if _, edits, _ := causal.BatchSpan(b.Plain); len(b.Plain) >= edits*plainEditBytesMin {
-			e.loan = b.Plain
-			return codec.AppendUint(frame, len(b.Plain)<<itemBits|itemPlain)
-		}
+// Append appends to a frame the batch of a log's entry. To copy one, it need not touch its plain bytes.
+func (e *Encoder) Append(frame []byte, entry *wal.Entry) []byte {
+	plain := entry.Batch
+	if len(plain) >= max(plainBytesMin, entry.Edits*plainEditBytesMin) {
+		e.loan = plain
+		return codec.AppendUint(frame, len(plain)<<itemBits|itemPlain)
 	}
-	copied := b.Book != nil && b.Book == e.books[e.inUse]
-	if !copied && b.Book != nil && !b.Book.Empty() {
-		frame, copied = e.use(frame, b.Book, len(b.Bytes))
+	batch, follows, hash := entry.Packed, entry.Follows, entry.Hash
+	copied := entry.Book != nil && entry.Book == e.books[e.inUse]
+	if !copied && entry.Book != nil && !entry.Book.Empty() {
+		frame, copied = e.use(frame, entry.Book, len(batch))
 	}
 	if !copied {
-		b = e.codebooks.pack(b.Plain)
-		frame, copied = e.use(frame, b.Book, len(b.Bytes))
+		own := e.codebooks.pack(plain)
+		batch, follows, hash = own.Bytes, own.follows, own.Hash
+		frame, copied = e.use(frame, own.Book, len(batch))
 	}
 	if !copied {
-		frame, b.Bytes = e.packAgain(frame, b.Plain)
+		frame, batch = e.packAgain(frame, plain)
 	}
-	last := e.lastHash(origin)
+	last := e.lastHash(entry.First.Origin)
 	if follows == *last {
-		frame = codec.AppendUint(frame, len(b.Bytes)<<1)
+		frame = codec.AppendUint(frame, len(batch)<<1)
 	} else {
-		frame = follows.Append(codec.AppendUint(frame, len(b.Bytes)<<itemBits|itemLinked))
+		frame = follows.Append(codec.AppendUint(frame, len(batch)<<itemBits|itemLinked))
 	}
-	if *last = b.Hash; b.Hash == 0 {
-		*last = causal.HashOf(b.Plain)
+	if *last = hash; hash == 0 {
+		*last = causal.HashOf(plain)
 	}
-	return append(frame, b.Bytes...)
+	return append(frame, batch...)
 }
 
 // use puts a codebook in use if the link holds it, or if it has been wanted for enough bytes to be sent.
@@ -107,15 +107,16 @@ func (e *Encoder) packAgain(frame, plain []byte) (_, batch []byte) {
 	if book := e.book(e.newest); e.packer == nil || e.packer.Codebook() != book {
 		e.packer = packed.NewFixedPacker(book)
 	}
-	return e.useSlot(frame, e.newest), mustPack(e.packer, plain)
+	batch, _ = mustPack(e.packer, plain)
+	return e.useSlot(frame, e.newest), batch
 }
 
-func mustPack(p *packed.Packer, plain []byte) []byte {
-	batch, _, err := p.Pack(make([]byte, 0, len(plain)/2), plain)
+func mustPack(p *packed.Packer, plain []byte) (batch []byte, follows causal.Hash) {
+	batch, follows, err := p.Pack(make([]byte, 0, len(plain)/2), plain)
 	if err != nil {
 		panic("send a batch that was never parsed: " + err.Error())
 	}
-	return batch
+	return batch, follows
 }
 
 // Lending reports whether the frame lacks the bytes of its last batch, so that no other may follow.

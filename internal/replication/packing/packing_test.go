@@ -12,6 +12,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // A writer makes the batches of some origins, each of which follows its origin's last.
@@ -45,6 +46,16 @@ func (w *writer) some(n int) (batches []packed.Batch) {
 	return batches
 }
 
+// entryOf returns a batch as a log has it.
+func entryOf(b packed.Batch) *wal.Entry {
+	parsed, _ := causal.ParseBatch(b.Plain)
+	e := &wal.Entry{First: parsed.First, Edits: len(parsed.Edits), Batch: b.Plain, Hash: b.Hash}
+	if b.Bytes != nil {
+		e.Packed, e.Book, e.Follows = b.Bytes, b.Book, parsed.Follows
+	}
+	return e
+}
+
 type testLink struct {
 	*Encoder
 	*Decoder
@@ -60,7 +71,7 @@ func (l *testLink) carry(t rapid.TB, sent []packed.Batch) (got []packed.Batch) {
 	t.Helper()
 	var frame []byte
 	for i, b := range sent {
-		if frame = l.Append(frame, b); l.Lending() || i == len(sent)-1 {
+		if frame = l.Append(frame, entryOf(b)); l.Lending() || i == len(sent)-1 {
 			whole := slices.Concat(l.Pieces(frame)...)
 			batches, err := l.Batches(whole)
 			if err != nil {
@@ -209,7 +220,7 @@ func FuzzDecoder(f *testing.F) {
 		var frame []byte
 		e := NewEncoder(books)
 		for _, b := range w.some(40) {
-			frame = e.Append(frame, b)
+			frame = e.Append(frame, entryOf(b))
 		}
 		f.Add(frame, []byte{1<<itemBits | itemSlot})
 		books.Review(time.Now(), 1, 0)

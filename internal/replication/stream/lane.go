@@ -11,7 +11,6 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/storage/wal"
@@ -30,7 +29,7 @@ const (
 
 // An Encoder makes a link's frames, as packing.Encoder does.
 type Encoder interface {
-	Append(frame []byte, b packed.Batch) []byte
+	Append(frame []byte, e *wal.Entry) []byte
 	// Lending reports whether the frame lacks some bytes, which Pieces puts in their places. No batch may then follow.
 	Lending() bool
 	Pieces(frame []byte) [][]byte
@@ -295,7 +294,7 @@ func (l *Lane) encode(frame []byte, p *Progress) []byte {
 		} else if n++; hasLargeValues(e) {
 			l.Turn.takeLine(len(e.Batch))
 		}
-		if frame = l.Encoder.Append(frame, packed.Batch{Plain: e.Batch, Bytes: e.Packed, Book: e.Book}); l.Encoder.Lending() {
+		if frame = l.Encoder.Append(frame, e); l.Encoder.Lending() {
 			bytes -= len(e.Batch)
 		}
 		origin, last := e.First.Origin, e.Last().Counter

@@ -11,12 +11,12 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
-	"depotledger.example/depot/internal/packed"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replica/replicatest"
 	"depotledger.example/depot/internal/replication/packing"
 	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/storage/vfs"
+	"depotledger.example/depot/internal/storage/wal"
 )
 
 // framesOfEdits returns the frames of one link, in which 600 origins each replace the latest value of some other.
@@ -45,7 +45,7 @@ func framesOfEdits(edits, perFrame int) (frames [][]byte, last causal.Edit) {
 		if i%10_000 == 0 {
 			books.Review(time.Now(), 1, 1)
 		}
-		frames[len(frames)-1] = encoder.Append(frames[len(frames)-1], packed.Batch{Plain: b.Append(nil)})
+		frames[len(frames)-1] = encoder.Append(frames[len(frames)-1], &wal.Entry{First: b.First, Edits: 1, Batch: b.Append(nil)})
 	}
 	return frames, last
 }
