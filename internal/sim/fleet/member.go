@@ -166,7 +166,6 @@ func (m *member) round() {
 	}
 	m.nic.review(f)
 	m.replica.noteRound()
-	m.replica.positions.note(m.replica.has)
 	spare := m.machine.review()
 	if float64(m.index) < f.Filled*float64(f.Members) {
 		spare = 0

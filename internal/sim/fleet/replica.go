@@ -23,9 +23,8 @@ type replica struct {
 	spool, staged []int32
 
 	// The log lacks what the replica had in the oldest of its past rounds, and what state deltas have brought.
-	past      [][]int32
-	holes     [][]span // by origin
-	positions positions
+	past  [][]int32
+	holes [][]span // by origin
 
 	clock, watermark causal.Clock
 	clocked          []int32 // has, as far as clock shows it

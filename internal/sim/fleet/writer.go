@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -253,15 +252,15 @@ func (w *writer) catchUp() {
 	}
 }
 
-// passCost is that of passing over all that was logged between the first and the last edit of a link's frame.
+// passCost is that of passing over all that was made between the first and the last edit of a link's frame.
 // So an origin that has drifted apart from the link's others pays for a pass of its own.
 func (w *writer) passCost(e *end) time.Duration {
-	first, last := math.Inf(1), 0.0
+	f, first, last := w.m.f, never, time.Duration(0)
 	for _, s := range e.frame {
-		first = min(first, w.m.replica.positions.of(s.origin, s.from+1))
-		last = max(last, w.m.replica.positions.of(s.origin, s.until))
+		edits := f.crews.edits[s.origin]
+		first, last = min(first, edits[s.from].made), max(last, edits[s.until-1].made)
 	}
-	return scale(w.m.f.PassCost, last-first)
+	return scale(f.PassCost, f.Rate*(last-first).Seconds())
 }
 
 // fillOldest fills a frame in the order in which the edits were made, which stands for the order of the log.
