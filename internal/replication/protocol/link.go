@@ -38,7 +38,8 @@ type link struct {
 	// heldUpUntil is lateUntil, for a delay that was this link's alone.
 	heldUpUntil time.Time
 	trails      bool // its peer is priced as one that is behind
-	avoided     bool // as a relay, because its peer is overloaded or its messages are held up
+	overloaded  bool // and as one that is overloaded
+	heldUp      bool // it is priced as a link whose messages are held up
 	batches     int  // that it has brought, this second
 	steady      bool // it had so many in the last that it is never silent by chance
 	overtaken   bool // a member that it carries is being taken from another too, since it held others up
@@ -185,6 +186,11 @@ func (c *Core) judgeLink(l *link) {
 	} else if l.delay.latest > c.LateAfter && l.backlog == nil {
 		l.heldUpUntil = c.now.Add(c.Calm)
 	}
+	// The links of a member that is behind queue in no set order. If it shunned those that were first, the rest would
+	// have to bring everything.
+	if c.behind() {
+		l.heldUpUntil, l.heldUp = time.Time{}, false
+	}
 	if l.quiet = l.silence > tolerated; l.quiet {
 		c.flaps.failed(l)
 	}
@@ -193,6 +199,9 @@ func (c *Core) judgeLink(l *link) {
 	}
 	c.priceLink(l)
 }
+
+// avoided reports whether the link is a poor relay, though its peer is not behind.
+func (l *link) avoided() bool { return l.overloaded || l.heldUp }
 
 func (l *link) slow(now time.Time) bool { return now.Before(l.slowUntil) }
 
@@ -210,7 +219,7 @@ func (c *Core) priceLink(l *link) {
 		cost.Link += c.SpareHops
 	}
 	if !c.load.patient() {
-		l.avoided = l.status.Load >= c.Overloaded || c.now.Before(l.heldUpUntil)
+		l.overloaded, l.heldUp = l.status.Load >= c.Overloaded, c.now.Before(l.heldUpUntil)
 	}
 	// What a relay sheds falls on the others. If many are behind, routes would only change again and again.
 	if !c.standing.manyBehind || l.ahead == nil {
@@ -221,7 +230,7 @@ func (c *Core) priceLink(l *link) {
 		cost.Relay = Unreachable
 	case l.trails || c.flaps.has(l.peer):
 		cost.Relay = 2 * c.Detour
-	case l.avoided:
+	case l.avoided():
 		cost.Relay = c.Detour
 	}
 	if c.dialer.stranger(l.peer) && c.now.Sub(l.opened) <= c.BridgeTrial {

@@ -192,7 +192,7 @@ func (m *moves) rank(l, current *link, wanted causal.Dot) []uint64 {
 		!l.ahead.Covers(wanted),
 		l.status.Phase != Live || l.backlog != nil,
 		l.owes || l.status.Serving > 0 || l.peer == c.repair.delta.sender,
-		l.avoided,
+		l.avoided(),
 	} {
 		if rank = append(rank, 0); flaw {
 			rank[len(rank)-1] = 1

@@ -50,6 +50,22 @@ func (r *rig) ahead(peer causal.MemberID, edits uint64) {
 	r.hear(peer, Message{Summary: &Summary{Clock: []causal.Dot{{Origin: originsEdits, Counter: edits}}}})
 }
 
+func TestAMemberThatIsBehindShunsNoLinkForItsQueue(t *testing.T) {
+	r := relayed(t)
+	queue := func() causal.MemberID {
+		r.at = r.at.Add(r.Round / looksPerRound * 2)
+		r.step(Received{near, Message{SentAt: r.at.Sub(r.link(near).opened) - 2*r.LateAfter}})
+		r.step(Tick{Silence: func(causal.MemberID) time.Duration { return 0 }})
+		return r.source(origin)
+	}
+	if queue() != far {
+		t.Fatal("a current member keeps to a link that is held up")
+	}
+	if r.standing.owed[0], r.standing.lagging = outage(1000), true; queue() != near {
+		t.Error("it shuns that link still")
+	}
+}
+
 func TestAMemberThatIsFarBehindTakesEachMembersEditsByItsRouteAndGoesOnRelaying(t *testing.T) {
 	gap := outage(100_000)
 	r := returned(t, gap)
