@@ -25,7 +25,7 @@ when the link can be written to, so a slow link has no queue. [The protocol](../
 | a subscription, in a live or a catch-up lane | push, replay on a connection of its own, favoured replay, backlog, the pause for a wide gap | `TestAnOutagesBacklogIsSentOnce`, `TestAGapIsRepairedWhileABacklogIsStillComing` |
 | one ranking of sources, reviewed as a replay runs | whom to ask, the search of logs, a sender that ends a long replay | `TestTheSecondOfTwoLongReplaysMovesToAnotherPeer`, `TestALargeGapIsSoughtInOnlyAFewLogs` |
 | one hedge | borrowing, and the bypass of a silent link | `TestLiveEditsDoNotWaitForABacklogOnASlowLink`, `TestEditsGoRoundABusyLinkThatStallsBeforeRoutesChange` |
-| one load score | pressed, swamped, starved, hurried, and shedding | `TestAMemberWhoseCoreIsFullLeavesRelayingToOthersUntilItHasRoom`, `TestAStateDeltaComesFromThePeerWithMostTimeToSpare` |
+| one load score | pressed, swamped, starved, hurried, and shedding | `TestAMemberWhoseFullCoreMakesItLateLeavesRelayingToOthersUntilItHasRoom`, `TestAStateDeltaComesFromThePeerWithMostTimeToSpare` |
 | one budget with priorities (`0edcb68`) | the pacer, slack, chores and rests | `TestAStateDeltaKeepsToTheRepairRate`, `TestADepotServesItsCrewsWhileItCatchesUp` |
 | nothing | the stretched linger, gathered reads and shared frames | none: they served hundreds of members on one machine |
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/protocol"
@@ -189,7 +190,7 @@ func TestAMemberThatComesBackDoesNotBecomeAHub(t *testing.T) {
 	})
 }
 
-func TestAMemberWhoseCoreIsFullLeavesRelayingToOthersUntilItHasRoom(t *testing.T) {
+func TestAMemberWhoseFullCoreMakesItLateLeavesRelayingToOthersUntilItHasRoom(t *testing.T) {
 	t.Parallel()
 	sim.Run(t, sim.Config{Members: 16}, func(c *sim.Cluster) {
 		slow := c.Members[0]
@@ -207,8 +208,14 @@ func TestAMemberWhoseCoreIsFullLeavesRelayingToOthersUntilItHasRoom(t *testing.T
 			c.Converge()
 			return slow.Status().PeerBytesSent - before
 		}
-		usual, full, eased, roomy := relayedAt(50), relayedAt(1), relayedAt(10), relayedAt(40)
-		check(c, max(full, eased) < usual/5 && roomy > usual/2, "it sent %d bytes, %d when full, %d with a little room, and %d with much", usual, full, eased, roomy)
+		usual, prompt := relayedAt(50), relayedAt(2)
+		for _, m := range c.Members[1:] { // a core takes no time here. This is too little for the others to price.
+			c.Net.Shape(m, slow, sim.Delay+200*time.Millisecond, 0)
+		}
+		full, eased, roomy := relayedAt(1), relayedAt(10), relayedAt(40)
+		check(c, max(full, eased) < usual/5 && min(prompt, roomy) > usual/2,
+			"it sent %d bytes, %d when full but prompt, %d when late, %d with a little room, and %d with much",
+			usual, prompt, full, eased, roomy)
 	})
 }
 
