@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/budget/heaplimit"
@@ -36,6 +41,7 @@ var (
 	catchUpIndexes   = flag.Int("indexes", 1, "in BenchmarkCatchUp")
 	catchUpMemory    = flag.Int64("memory", 1024, "MiB, in BenchmarkCatchUp")
 	catchUpDisorder  = flag.Int("disorder", 50_000, "the edits by which the slowest link trails, in BenchmarkCatchUp")
+	catchUpKill      = flag.Bool("kill", false, "whether BenchmarkCatchUp stops without a flush, and times the start")
 	catchUpInputs    = flag.String("inputs", "", "a folder that keeps BenchmarkCatchUp's store and edits between runs")
 	catchUpProfile   = flag.String("timed-profile", "", "a file for the profile of BenchmarkCatchUp's timed part")
 	startProfile     = flag.String("start-profile", "", "a file for that of its start")
@@ -87,58 +93,83 @@ func makeInputs(b *testing.B, dir string) {
 	Must(b, os.WriteFile(filepath.Join(dir, "edits"), file, 0o644))
 }
 
+// A frame is some of one link's packed batches, each after its length.
+type frame struct {
+	link, arrives, batches int
+	payload                []byte
+}
+
 // framesOf shares some edits out among links by their origins, and returns the links' frames as they arrive.
-func framesOf(b *testing.B, path string) (_ *packed.Codebook, frames [][]byte) {
+func framesOf(b *testing.B, path string) (_ *packed.Codebook, frames []frame) {
 	file, err := os.ReadFile(path)
 	Must(b, err)
 	r := codec.NewReader(file)
 	book, err := packed.ParseCodebook(r.Bytes())
 	Must(b, err)
-	type frame struct {
-		arrives, batches int
-		payload          []byte
-	}
-	var all []frame
 	var filling [catchUpLinks]frame
 	for serial := 0; r.More(); serial++ {
 		link := serial % catchUpOrigins % catchUpLinks
 		f := &filling[link]
-		f.payload, f.arrives = codec.AppendBytes(f.payload, r.Bytes()), serial+*catchUpDisorder*link/catchUpLinks
-		if f.batches++; f.batches == frameBatches {
-			all, *f = append(all, *f), frame{}
+		f.link, f.arrives = link, serial+*catchUpDisorder*link/catchUpLinks
+		if f.payload, f.batches = codec.AppendBytes(f.payload, r.Bytes()), f.batches+1; f.batches == frameBatches {
+			frames, *f = append(frames, *f), frame{link: link}
 		}
 	}
-	all = append(all, filling[:]...)
-	slices.SortStableFunc(all, func(a, b frame) int { return a.arrives - b.arrives })
-	for _, f := range all {
-		frames = append(frames, f.payload)
-	}
+	frames = append(frames, slices.DeleteFunc(filling[:], func(f frame) bool { return f.batches == 0 })...)
+	slices.SortStableFunc(frames, func(a, b frame) int { return a.arrives - b.arrives })
 	return book, frames
 }
 
-// deliverFrames unpacks and delivers them, as links do.
-func deliverFrames(b *testing.B, r *replica.Replica, book *packed.Codebook, frames [][]byte) {
-	var heads causal.Table[causal.Hash]
-	var batches []packed.Batch
-	pace := r.Options().Budget.Scheduler().Link()
-	for i, payload := range frames {
-		plain := make([]byte, 0, 9*len(payload)/4)
-		for from := codec.NewReader(payload); from.More(); {
-			form, start := from.Bytes(), len(plain)
-			head := heads.At(book.Origin(form))
-			if *head == 0 {
-				*head = causal.FirstLink(book.Origin(form))
-			}
-			plain, _ = book.Unpack(plain, form, *head) // or it fails to parse
-			*head = causal.HashOf(plain[start:])
-			batches = append(batches, packed.Batch{Plain: slices.Clip(plain[start:]), Bytes: form, Book: book, Hash: *head})
+// A linkReader unpacks and delivers one link's frames.
+type linkReader struct {
+	sync.Mutex
+	heads   causal.Table[causal.Hash]
+	batches []packed.Batch
+}
+
+func (l *linkReader) deliver(ctx context.Context, r *replica.Replica, book *packed.Codebook, payload []byte) error {
+	plain := make([]byte, 0, 9*len(payload)/4)
+	l.batches = l.batches[:0]
+	for from := codec.NewReader(payload); from.More(); {
+		form, start := from.Bytes(), len(plain)
+		head := l.heads.At(book.Origin(form))
+		if *head == 0 {
+			*head = causal.FirstLink(book.Origin(form))
 		}
-		if tally, err := r.DeliverPacked(b.Context(), batches); err != nil || tally.Dropped > 0 {
-			b.Fatalf("%d edits are dropped: %v", tally.Dropped, err)
-		}
-		batches, frames[i] = batches[:0], nil
-		pace.Yield()
+		plain, _ = book.Unpack(plain, form, *head) // or it fails to parse
+		*head = causal.HashOf(plain[start:])
+		l.batches = append(l.batches, packed.Batch{Plain: slices.Clip(plain[start:]), Bytes: form, Book: book, Hash: *head})
 	}
+	tally, err := r.DeliverPacked(ctx, l.batches)
+	if err == nil && tally.Dropped > 0 {
+		return fmt.Errorf("%d edits are dropped", tally.Dropped)
+	}
+	return err
+}
+
+// deliverFrames reads as many links at once as there are cores.
+func deliverFrames(b *testing.B, r *replica.Replica, book *packed.Codebook, frames []frame) {
+	var links [catchUpLinks]linkReader
+	var taking sync.Mutex
+	var readers errgroup.Group
+	for range runtime.GOMAXPROCS(0) {
+		readers.Go(func() (err error) {
+			for pace := r.Options().Budget.Scheduler().Link(); err == nil; pace.Yield() {
+				if taking.Lock(); len(frames) == 0 {
+					taking.Unlock()
+					break
+				}
+				f, link := frames[0], &links[frames[0].link]
+				frames[0], frames = frame{}, frames[1:]
+				link.Lock() // before the link's next frame can be taken
+				taking.Unlock()
+				err = link.deliver(b.Context(), r, book, f.payload)
+				link.Unlock()
+			}
+			return err
+		})
+	}
+	Must(b, readers.Wait())
 	Must(b, r.Log().Sync(b.Context(), r.Log().Head()))
 }
 
@@ -165,10 +196,10 @@ func profileTo(b *testing.B, path string) (stop func()) {
 }
 
 // BenchmarkCatchUp delivers the lab's patches as fast as they are taken. They come from 599 origins, over links that
-// trail each other, so most are parked first. It then starts again as after a kill. Run it with -benchtime 1x.
+// trail each other, so most are parked first. Run it with -benchtime 1x.
 //
-// It reports the time until every edit is shown, and until a query is answered. The processor time and the bytes
-// include the flushes and compactions up to then.
+// It reports the time until every edit is shown, until a query is answered, and until the store has flushed them all.
+// The processor time and the bytes include the flushes and compactions up to then.
 func BenchmarkCatchUp(b *testing.B) {
 	inputs, dir := cmp.Or(*catchUpInputs, b.TempDir()), b.TempDir()
 	if _, err := os.Stat(filepath.Join(inputs, "edits")); err != nil {
@@ -208,11 +239,20 @@ func BenchmarkCatchUp(b *testing.B) {
 	report("shown")
 	awaitQuery(b, indexes)
 	report("indexed")
+	_, unflushed := r.StoreBytes()
+	if !*catchUpKill {
+		Must(b, r.Store().Flush(b.Context()))
+		report("flushed")
+	}
 	pprof.StopCPUProfile()
 	b.ReportMetric(float64(indexes.Edits().LookedUp)/edits, "rows-read")
-	_, unflushed := r.StoreBytes()
 	indexes.Close()
-	Must(b, r.Close())
+	if got := r.Clock().Total() - before; got < uint64(edits) {
+		b.Fatalf("it has %d edits of %.0f", got, edits)
+	}
+	if Must(b, r.Close()); !*catchUpKill {
+		return
+	}
 
 	if *startProfile != "" {
 		defer profileTo(b, *startProfile)()
@@ -225,7 +265,4 @@ func BenchmarkCatchUp(b *testing.B) {
 	awaitQuery(b, indexes)
 	b.ReportMetric(time.Since(began).Seconds(), "first-query-s")
 	b.ReportMetric(float64(unflushed)/1e6, "replayed-MB")
-	if got := r.Clock().Total() - before; got < uint64(edits) {
-		b.Fatalf("it has %d edits of %.0f", got, edits)
-	}
 }

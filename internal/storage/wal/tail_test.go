@@ -51,3 +51,20 @@ func TestATailInChunksHoldsWhatOneSliceWould(t *testing.T) {
 		})
 	})
 }
+
+func TestALargeTailDropsWholeChunksButNoUnwrittenEntry(t *testing.T) {
+	const entries, written = 20_000, 3_000
+	var got tail
+	e := Entry{Batch: make([]byte, 400), Packed: make([]byte, 200)}
+	for e.Position = 1; e.Position <= entries; e.Position++ {
+		got.add(&e)
+	}
+	if got.shrink(wholeChunksFrom, written); got.first() != written+1 {
+		t.Errorf("with %d written, it begins at %d", written, got.first())
+	}
+	got.shrink(wholeChunksFrom, entries)
+	held := int64(len(got.allFrom(got.first()))) * e.memory()
+	if held != got.bytes || held > wholeChunksFrom || held < wholeChunksFrom-2*tailChunkBytes {
+		t.Errorf("it holds %d bytes, and counts %d", held, got.bytes)
+	}
+}
