@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -20,13 +21,19 @@ type InUse struct {
 	adopted, stored context.Context
 	adopt, store    context.CancelFunc
 	marking         signal.Mutex
+	// raised is set just before stored ends. Every edit asks, and a context that has ended takes a lock to say so.
+	raised atomic.Bool
 }
 
 // At returns numbers that all start at one format, and are kept in no folder.
 func At(format int) *InUse {
 	u := &InUse{mark: func() error { return nil }, marking: signal.NewMutex()}
 	u.adopted, u.adopt = context.WithCancel(context.Background())
-	u.stored, u.store = context.WithCancel(context.Background())
+	stored, store := context.WithCancel(context.Background())
+	u.stored, u.store = stored, func() {
+		u.raised.Store(true)
+		store()
+	}
 	if format >= Current {
 		u.adopt()
 		u.store()
@@ -47,7 +54,7 @@ func Load(files vfs.FS, dir string) (*InUse, error) {
 
 // Level says what edits may be made. It costs one atomic load.
 func (u *InUse) Level() int {
-	if u == nil || u.stored.Err() != nil {
+	if u == nil || u.raised.Load() {
 		return Current
 	}
 	return Previous
