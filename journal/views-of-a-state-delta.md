@@ -17,7 +17,8 @@ That is right because [the edits which are delivered meanwhile commute with the 
 | Have the sender send its rows | They are wrong for each record that the asker has edited, and double the bytes. |
 | **A copy, swapped in at the install** | Chosen. A copy that fails, or a crash, leaves the old index, which checks the keys as it always has. |
 
-**It costs time before the install:** about 22 µs for each changed document with one index. The member is live meanwhile, and its queries are exact for the records that it shows. The install does not wait if the disk or the spool is full, or if the copies make no progress for three rounds.
+**It costs time before the install:** about 22 µs for each changed document with one index. The member is live meanwhile, and its queries are exact for the records that it shows. The install does not wait if the disk or the spool is full, if the copies make no progress for three rounds, or for over four times what the staging took.
+At first the copies gave way to other work, as a build does. On a crowded core a state delta that was staged in 6 s then waited over a minute, so they now have a repair's share.
 A cursor that is paging through the old index may get 410.
 
 ## Conflicts

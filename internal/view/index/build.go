@@ -46,7 +46,9 @@ func (s *Set) runPass(p *pass, now *kv.Moment) (worked bool) {
 	if !s.eng.Options().Budget.Shared() {
 		p.ahead = bundlesAhead
 	}
-	if !p.previews() {
+	if p.previews() {
+		p.pace = s.eng.Options().Budget.Scheduler().Copy()
+	} else {
 		s.unsynced.noteAll(now.Position)
 	}
 	p.run()

@@ -27,12 +27,14 @@ const (
 	previewsDir = "previews"
 	// stagedPosition stands for that of an install which has yet to come.
 	stagedPosition = math.MaxUint64
-	// previewPatienceRounds is how long an install waits for copies that make no progress, as at a starved member.
-	previewPatienceRounds = 3
+	// An install waits previewPatienceRounds for copies that make no progress. If they do, it waits for longer, by
+	// previewStagings times what the staging took.
+	previewPatienceRounds, previewStagings = 3, 4
 )
 
 // A staging is what the engine has told of one state delta. It is safe for concurrent use.
 type staging struct {
+	began  time.Time
 	mu     sync.Mutex
 	tables []string
 	// installedAt is the position of the install's entry, and ended says that no more tables will come.
@@ -60,6 +62,11 @@ type preview struct {
 	copied []*index
 }
 
+// pending reports whether some copy has keys to check. v may be nil.
+func (v *preview) pending() bool {
+	return v != nil && slices.ContainsFunc(v.copies, func(c *index) bool { return len(c.Stale) > 0 && !c.failed() })
+}
+
 // Preview implements engine.Previewer.
 func (s *Set) Preview(tables []string) {
 	st := s.staging.Load()
@@ -67,7 +74,7 @@ func (s *Set) Preview(tables []string) {
 		st.with(func() { st.ended = true })
 	} else if tables != nil {
 		if st == nil {
-			st = new(staging)
+			st = &staging{began: time.Now()}
 			s.staging.Store(st)
 		}
 		st.with(func() { st.tables = tables })
@@ -83,7 +90,10 @@ func (s *Set) AwaitPreview(ctx context.Context) {
 	}
 	st.with(func() { st.awaited = true })
 	s.wake.Send()
-	for steps, movedAt := 0, time.Now(); time.Since(movedAt) < previewPatienceRounds*s.round; {
+	patience := previewPatienceRounds * s.round
+	ctx, cancel := context.WithTimeout(ctx, patience+previewStagings*time.Since(st.began))
+	defer cancel()
+	for steps, movedAt := 0, time.Now(); time.Since(movedAt) < patience; {
 		var done bool
 		st.with(func() {
 			if done = st.done; st.steps != steps {

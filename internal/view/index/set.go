@@ -160,9 +160,12 @@ func (s *Set) run() {
 			began, waited := time.Now(), s.follower.queue.waited
 			reached, err = s.follower.advance(s.ctx, now)
 			rest = s.restAfter(time.Since(began) - (s.follower.queue.waited - waited))
-			if reached && !time.Now().Before(buildDue) && !shares.Starved() {
+			if s.preview.pending() { // an install waits for it, so it is part of a repair
+				rest = 0
+			}
+			if built = reached && s.stepPreview(now); reached && !built && !time.Now().Before(buildDue) && !shares.Starved() {
 				began := time.Now()
-				built = s.stepPreview(now) || s.build(now)
+				built = s.build(now)
 				buildDue = time.Now().Add(shares.GiveWay(time.Since(began)))
 			}
 			return err
