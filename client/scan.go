@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"net/url"
@@ -13,7 +14,7 @@ type Query struct {
 	After    string // start after this key
 	Until    string // end with this key, unless it is empty
 	Reverse  bool   // go from the greatest key to the least. After and Until follow that order
-	PageSize int    // 100 if zero, 10,000 at most
+	PageSize int    // 10,000 at most; if zero, 100, and 1,000 for a scan's later pages
 	// It finds conflicts by their index, without reading every record, and is off since a scan should leave nothing out unasked. Turn it on to
 	// list what needs resolving. Reading all took 12 s for 40 million values; see journal/conflict-index.md.
 	ConflictsOnly bool // only keys with two or more siblings, or documents with a conflict
@@ -78,6 +79,9 @@ func (c *Client) Scan(ctx context.Context, q Query) iter.Seq2[Item, error] {
 	return scan(ctx, q, c.ScanPage)
 }
 
+// laterPageSize saves round trips once a scan has proved long.
+const laterPageSize = 1000
+
 func scan[T any](ctx context.Context, q Query, read func(context.Context, Query) (PageOf[T], error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		for q := q; ; {
@@ -94,7 +98,7 @@ func scan[T any](ctx context.Context, q Query, read func(context.Context, Query)
 			if page.Next == "" {
 				return
 			}
-			q.After = page.Next
+			q.After, q.PageSize = page.Next, cmp.Or(q.PageSize, laterPageSize)
 		}
 	}
 }

@@ -163,7 +163,12 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 		}
 		defer d.small.Release(1)
 	}
-	err = d.merge(ctx, Op{Key: key}, record, func(doc *document.Document) {
+	scratch, kept := new(document.Scratch), small && how.at != nil
+	if !kept {
+		scratch = document.NewScratch()
+		defer scratch.Release()
+	}
+	err = d.mergeIn(ctx, scratch, Op{Key: key}, record, func(doc *document.Document) {
 		if item = (Item{Key: key, Document: doc.View()}); how.frontier != nil {
 			item.Context = doc.Context(how.frontier)
 		}
@@ -176,7 +181,7 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 		if doc.Collapsible() || !how.stored && doc.HasBans() && len(item.Context.Bans) == 0 {
 			d.db.eng.Garbage().CollapseSoon(key)
 		}
-		if small && how.at != nil {
+		if kept {
 			d.read.keep(key, doc, *how.at)
 		}
 	})

@@ -281,13 +281,14 @@ export class Client extends AccessCalls {
   }
 
   async *#scan<T>(space: string, parse: (data: unknown) => T, options: ScanOptions, keysOnly = false): AsyncGenerator<T> {
-    let { after } = options;
+    let { after, pageSize: limit = keysOnly ? 1000 : undefined } = options;
     do {
-      const { prefix, until, reverse, conflicts, pageSize: limit = keysOnly ? 1000 : undefined, contexts } = options;
+      const { prefix, until, reverse, conflicts, contexts } = options;
       const chosen = { prefix, after, until, reverse, conflicts, limit, contexts: contexts === false && "false", keys_only: keysOnly };
       const page = await this.#get(`/v1/${space}${query(chosen)}`, options);
       yield* page.items.map(parse);
       after = page.next;
+      limit ??= 1000; // saves round trips once a scan has proved long
     } while (after);
   }
 

@@ -25,6 +25,9 @@ WATCH_SILENCE_SECONDS = 45
 # no case to fold and no escapes to decode.
 PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 
+# Saves round trips once a scan has proved long. Unless the caller chooses, its first page has 100 keys.
+LATER_PAGE_SIZE = 1000
+
 
 class Client(AccessCalls):
     """A client that is pinned to one replica.
@@ -125,11 +128,11 @@ class Client(AccessCalls):
 
     def scan_docs(
         self, prefix: str = "", *, after: str = "", until: str = "", reverse: bool = False,
-        conflicts: bool = False, page_size: int = 100, contexts: bool = True,
+        conflicts: bool = False, page_size: int | None = None, contexts: bool = True,
     ) -> Iterator[Document]:
         """Yields documents as :meth:`scan` does values."""
-        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
-        return map(records.parse_document, self._scan("docs", after, chosen))
+        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, contexts=_unless(contexts))
+        return map(records.parse_document, self._scan("docs", after, chosen, page_size))
 
     # Indexes and queries
 
@@ -191,7 +194,7 @@ class Client(AccessCalls):
 
     def scan(
         self, prefix: str = "", *, after: str = "", until: str = "", reverse: bool = False,
-        conflicts: bool = False, page_size: int = 100, contexts: bool = True,
+        conflicts: bool = False, page_size: int | None = None, contexts: bool = True,
     ) -> Iterator[Item]:
         """Yields keys in byte order, fetching pages as they are needed. It is not a snapshot.
 
@@ -199,8 +202,8 @@ class Client(AccessCalls):
         ``contexts=False`` leaves the contexts empty. Use it for a scan that only reads: it makes a page
         several times smaller while a member is long away. See journal/long-absence.md.
         """
-        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, limit=page_size, contexts=_unless(contexts))
-        return map(records.parse_item, self._scan("kv", after, chosen))
+        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, contexts=_unless(contexts))
+        return map(records.parse_item, self._scan("kv", after, chosen, page_size))
 
     # Both
 
@@ -216,8 +219,8 @@ class Client(AccessCalls):
         conflicts: bool = False, page_size: int = 1000,
     ) -> Iterator[str]:
         """Yields only the keys of what :meth:`scan` would, or :meth:`scan_docs`."""
-        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, limit=page_size, keys_only=True)
-        return (item["key"] for item in self._scan("docs" if docs else "kv", after, chosen))
+        chosen = _query(prefix=prefix, until=until, reverse=reverse, conflicts=conflicts, keys_only=True)
+        return (item["key"] for item in self._scan("docs" if docs else "kv", after, chosen, page_size))
 
     def batch(self, ops: Iterable[Op], **options: Any) -> list[Written]:
         """Makes writes to distinct keys, all or none. Every replica shows them all at once."""
@@ -301,13 +304,14 @@ class Client(AccessCalls):
 
     # conflicts finds them by an index: reading all took 12 s for 40 million values. It is off so that nothing is left out unasked.
     # Turn it on to list what needs resolving. See journal/conflict-index.md.
-    def _scan(self, space: str, after: str, chosen: str) -> Iterator[Json]:
+    def _scan(self, space: str, after: str, chosen: str, page_size: int | None) -> Iterator[Json]:
         while True:
-            query = "&".join(filter(None, [chosen, _query(after=after)]))
+            query = "&".join(filter(None, [chosen, _query(after=after, limit=page_size)]))
             page, _ = self._transport.call("GET", f"/v1/{space}?{query}")
             yield from page["items"]
             if not (after := page.get("next", "")):
                 return
+            page_size = page_size or LATER_PAGE_SIZE
 
     # if_absent orders one replica's writers; that gain was not measured. It is off since most writes replace something.
     # Turn it on to claim a key. See journal/conditional-writes-and-copies.md.
@@ -348,7 +352,7 @@ def _path(space: str, key: str) -> str:
     return f"/v1/{space}/" + (key if PLAIN_KEY.fullmatch(key) else "?key=" + quote(key, safe=""))
 
 
-def _query(**parameters: str | int | bool) -> str:
+def _query(**parameters: str | int | bool | None) -> str:
     return urlencode({name: "true" if value is True else value for name, value in parameters.items() if value})
 
 
