@@ -35,6 +35,25 @@ Both are on fake time: `TestMembersAreLevelWithinTheBoundOfALongOutboxsLastWrite
 
 Nothing that is stored has changed. A name still vouches that the segments before it are synced and whole, and no entry counts as synced before its file's name is.
 
+## The recorded run
+
+These are the test's own flags, with syncs of 25 ms on five cores of which the host took up to half. The builds ran in turn, three times each, and each run has two surveys after faults. The later build also delivers edits during a state delta.
+
+| build | rounds to be level and sound, which fail the test at 100 | rounds to be level, which are promised within 20 |
+| --- | --- | --- |
+| before | 39, 38, 63, 37, 53, 65 | 61, 75, 76, 53, 70, 78 |
+| after | 35, 5, 7, 45, 13, 42 | 32, 8, 9, 41, 13, 38 |
+
+**So on such a disk the bound is still missed in half of the surveys.** The one that we traced had two causes.
+
+- A home now enters about 50 of an edge's writes a second. A log of 16 KiB has room for four between two syncs, and the store is flushed for every sixteen. The judge leaves out only one round for each look that finds new writes, and its limit of 100 leaves out none.
+- While anybody writes, a member that has taken a state delta soon needs another. One takes a second, in some 27 syncs, and no log holds a second's edits.
+
+## Two earlier misses
+
+- **Seed 815191872** took 33 rounds after the fault `away`. Its logs show three state deltas of 12 to 17 MB, about a second each, beside a scrub at every member. The returning member needed a full resync, and its 4,926 edits then went to the other three as state deltas, of which it sends only two at a time. They compress so well that the judge allowed one round for them, so this is the time for reading that W15 puts on top.
+- **Seed 593712463** left no record.
+
 ## Not built
 
 - **A limit that writers may pass** while the log is being dropped. It would remove the last waits, and weaken D42.
