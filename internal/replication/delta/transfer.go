@@ -198,6 +198,7 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 		offer, err = in.hearOffer()
 	}
 	if err == nil {
+		r.noteOffer(offer.Records)
 		err = r.accept(ctx, incoming, offer)
 	}
 	if err != nil {

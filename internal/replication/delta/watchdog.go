@@ -41,6 +41,14 @@ func (r *Receiver) follow(conn *transport.Conn, done uint64) {
 	r.watchdog.conn, r.watchdog.waited, r.watchdog.bytes = conn, 0, 0
 }
 
+// noteOffer tells the watch that the sender has offered so many records. Accepting them takes several syncs, and the
+// sender must not be left meanwhile for want of an offer.
+func (r *Receiver) noteOffer(records uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.watchdog.sample.Total = records
+}
+
 // Review is due each round, with the peers that could send a state delta.
 func (r *Receiver) Review(ctx context.Context, peers []causal.MemberID) {
 	r.mu.Lock()
