@@ -49,6 +49,8 @@ These are the test's own flags, with syncs of 25 ms on five cores of which the h
 - A home now enters about 50 of an edge's writes a second. A log of 16 KiB has room for four between two syncs, and the store is flushed for every sixteen. The judge leaves out only one round for each look that finds new writes, and its limit of 100 leaves out none.
 - While anybody writes, a member that has taken a state delta soon needs another. One takes a second, in some 27 syncs, and no log holds a second's edits.
 
+With syncs of 60 ms, and two runs at once on those cores, the eight surveys of the later build took 20 to 52 of the 100 rounds.
+
 ## Two earlier misses
 
 - **Seed 815191872** took 33 rounds after the fault `away`. Its logs show three state deltas of 12 to 17 MB, about a second each, beside a scrub at every member. The returning member needed a full resync, and its 4,926 edits then went to the other three as state deltas, of which it sends only two at a time. They compress so well that the judge allowed one round for them, so this is the time for reading that W15 puts on top.
@@ -58,4 +60,5 @@ These are the test's own flags, with syncs of 25 ms on five cores of which the h
 
 - **A limit that writers may pass** while the log is being dropped. It would remove the last waits, and weaken D42.
 - **Larger segments.** [They were rejected before](twenty-rounds.md#edges-outboxes). An overrun makes them larger only during a burst, so a quiet log keeps as much history as it did.
+- **Flushing the store ahead of the drops,** once a writer has waited. The outbox of 700 took 27 to 29 rounds, against 30. Dropping three segments further ahead gained nothing.
 - **Disks in memory for the test.** That would hide the fault.
