@@ -21,6 +21,18 @@ func (r *rig) queueFor(wait time.Duration, rounds int) {
 	}
 }
 
+func TestASaturatedMemberSendsSeldomButOnLinksThatWaitForItsCredit(t *testing.T) {
+	r := relayed(t)
+	r.queueFor(2*r.LateAfter, 1)
+	if linger := r.Take(r.at, near).Linger; linger <= r.LingerMax {
+		t.Errorf("the linger is %s", linger)
+	}
+	r.owing[near] = true
+	if r.hear(near, Message{}); r.Take(r.at, near).Linger > r.LingerMax {
+		t.Error("its acknowledgements have the longest linger")
+	}
+}
+
 func TestAFullCoreShedsItsRelayingOnlyWhileItsMessagesWait(t *testing.T) {
 	r := relayed(t)
 	sheds := func() bool { return r.told[near].Load >= r.Overloaded }

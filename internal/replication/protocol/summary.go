@@ -142,11 +142,12 @@ func (c *Core) lingerOf(l *link) time.Duration {
 	return linger * max(1, min(time.Duration(c.LingerStretch), c.longestLinger()/linger))
 }
 
-// lingerTo is lingerOf for what this member sends. A peer whose edits are queueing shows none the later for a long
-// linger, and a few large frames cost it least. But edits that wait for its credit must follow that promptly.
+// lingerTo is lingerOf for what this member sends. A member whose edits are queueing shows none the later for a long
+// linger, and a few large frames cost it least, either way. But credit, and the edits that wait for it, must be prompt.
 // See journal/starved-members.md.
 func (c *Core) lingerTo(l *link) time.Duration {
-	if s := l.status; s.Load == Saturated && s.Phase == Live && !s.Thin && !l.isOwed {
+	saturated := func(s Status) bool { return s.Load == Saturated && s.Phase == Live && !s.Thin }
+	if (saturated(l.status) || saturated(c.status) && !l.owes) && !l.isOwed {
 		return max(c.lingerOf(l), c.LingerSaturated/c.Linger()*c.Linger())
 	}
 	return c.lingerOf(l)
