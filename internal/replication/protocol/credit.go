@@ -15,11 +15,11 @@ import (
 // A link's origins are read in one pass over the log, so they must stop and go on together: each that drifted apart
 // would need a pass of its own. So the whole link stops while half of its room is on the way, which cannot deadlock,
 // since the subscriber always reads. Once the room is full, all the origins that are parked stop, until a quarter is
-// free. The others may be what all the rest wait for. So they share a quarter more, and beyond that each has a reserve.
+// free. The others may then each have a small reserve, since one of them may be what all the rest wait for.
 // Dependencies form no cycle, so some origin can always go on.
 
 const (
-	// reserves is how many origins' reserves make a room. They are smaller if they would take over three quarters.
+	// reserves is how many origins' reserves make a room, unless more than that have edits unacknowledged.
 	reserves = 16
 	// acksPerRoom is how often a subscriber acknowledges while a room's worth of edits comes.
 	acksPerRoom = 8
@@ -73,10 +73,6 @@ func (c *Credit) Inherit(delivered causal.Dot, received uint64) {
 		cost := int64(min(received-delivered.Counter, uint64(c.room)/each+1) * each)
 		*c.accounts.At(delivered.Origin), c.used, c.open =
 			account{delivered.Counter, received, cost}, c.used+cost, c.open+1
-		if c.parked == nil {
-			c.parked = map[causal.Origin]bool{}
-		}
-		c.parked[delivered.Origin] = true
 	}
 }
 
@@ -131,8 +127,7 @@ func (c *Credit) Allows(origin causal.Origin) bool {
 		return true
 	}
 	cost := c.accounts.Get(origin).cost
-	reserve := min(c.room/reserves, c.room*3/4/max(1, c.open))
-	return cost == 0 || !c.parked[origin] && (c.used < c.room*5/4 || cost <= reserve)
+	return cost == 0 || !c.parked[origin] && cost <= c.room/max(reserves, c.open)
 }
 
 // Owing yields the origins that have edits unacknowledged.
