@@ -217,7 +217,9 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Code a memtable's values as they come, and do not make the log the memtable](coded-memtable.md) | 2027-01-10 | In force |
 | [Run late compactions together, a partition each](parallel-compactions.md) | 2027-01-10 | In force |
 | [Ask for a read's other blocks together, once one has been slow](overlap-cold-reads.md) | 2027-01-10 | In force |
-| [Put packed batches on the links next, and only then change the tables](next-steps-for-the-store.md) | 2027-01-10 | In force |
+| [Put packed batches on the links next, and only then change the tables](next-steps-for-the-store.md) | 2027-01-10 | In force, and its first four steps are mostly done |
+| [Make delivery and following cheaper where they are, and keep the memtable](cheaper-delivery.md) | 2027-01-10 | In force |
+| [Let a starved member put off all that can wait](a-starved-member.md) | 2027-01-10 | In force |
 | [Read on a beat from 5,000 edits a second, and send on it](a-beat-for-fewer-edits.md) | 2027-01-09 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |

@@ -93,7 +93,7 @@ Of two edits that conflict, a replica suspects the one that it gets second, for 
 1. Its origin had the first, saw the conflict, and flagged the edit.
 2. Its origin was cut off, catching up or lagging, and flagged every edit that it made meanwhile.
 3. It arrives over 5 seconds after it was made.
-4. It was made within 4 seconds of the first's arrival here, or within a minute if that was late, and by another origin.
+4. It was made within 4 seconds of the first's arrival here, or within a minute if that was late, and by another origin. An edit that awaits the first [is now exempt](cheaper-delivery.md#what-changed).
 
 These go by wall clocks, so they decide only how soon a conflict is found. Suspects that find no room, like an install, are left to an *urgent* sweep, which merges only the records that changed meanwhile.
 A *routine* sweep makes up for all the other edits.

@@ -1,6 +1,6 @@
 # Pack a batch against a codebook, and keep its hash on the plain bytes
 
-2027-01-10. In force. Only the log has this form so far: links still carry frames.
+2027-01-10. In force. At first only the log had this form. Links of level 4 now carry it too.
 
 **The problem.** A member decodes each edit from a frame, codes it for its log, and codes it again for a link: about 2.1 µs of 26 among [600 members](where-the-time-goes-in-3-0.md). A frame codes a batch against those before it, so it can neither be copied to another link nor [be skipped](log-by-origin.md).
 We wanted one form that stands alone, and is nearly as short. [Package packed](../internal/packed/packed.go) has the specification.

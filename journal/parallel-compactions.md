@@ -14,4 +14,4 @@ The disk keeps room for only one, so they run together only within half of what 
 | Cutting one compaction into ranges: argued | A merge of flushes would leave several tables where it leaves one, and the bound on depth counts those. |
 | Flushing partitions together: not built | In `BenchmarkCatchUp` a flush takes a third of the time of delivery, which is serial. So one core keeps up. |
 
-**A quota of one core.** Go takes two processors under any quota. The links' beat, the scheduler's slices and the coders all asked Go, and so took such a container for two cores. A member now holds itself to one processor there. That has not been run under a real quota.
+**A quota of one core.** Go takes two processors under any quota. The links' beat, the scheduler's slices and the coders all asked Go, and so took such a container for two cores. A member now holds itself to one processor there. A real quota [was tried later](cheaper-delivery.md#what-the-benchmarks-had-hidden).

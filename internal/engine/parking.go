@@ -13,8 +13,8 @@ import (
 // parking holds, for each origin, a batch that waits for a dependency and the batches that
 // follow it without a gap. Much of a catch-up passes through it, so it keeps only their bytes.
 //
-// Every delivery looks at what each queue awaits. With hundreds of queues that takes about a microsecond, since they lie
-// in one slice, and it needs no list of waiters that installs, retirements and own writes would all have to keep right.
+// Every delivery looks at what each queue awaits. With hundreds of queues that takes about a microsecond, since they
+// lie in one slice, and it needs no list of waiters that installs, retirements and own writes must all keep right.
 type parking struct {
 	// To change the set of queues, their ends or what they await takes the write lock and mu. Either is enough to read those.
 	mu          sync.Mutex

@@ -305,6 +305,7 @@ func FuzzUnpack(f *testing.F) {
 		if err != nil {
 			return
 		}
+		book.Skim(packed)
 		first, _, spanErr := book.Span(packed)
 		if origin := book.Origin(packed); spanErr == nil && origin != first.Origin {
 			t.Fatalf("its origin is %s, and its first dot %s", origin, first)
