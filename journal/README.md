@@ -297,6 +297,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep a digest of a tablet's idempotency keys at the members](tablet-keys-at-members.md) | 2027-01-09 | In force |
 | [How a client knows that a member sent an answer](whose-answer.md) | 2027-01-09 | In force |
 | [Declarations travel ahead of their records](declarations-ahead-of-records.md) | 2027-01-09 | In force |
+| [Keep history at a few members, in tables sorted by key](archives.md) | 2027-01-10 | In force |
 
 ## Testing
 

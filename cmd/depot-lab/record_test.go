@@ -22,6 +22,12 @@ func TestARecordedRunKeepsRolesAndSchemas(t *testing.T) {
 	wantCounts(t, report, "permissions allowed", "permissions denied", "patches taken before a schema arrived", "invalid")
 }
 
+func TestARecordedRunFindsEveryEditInTheHistory(t *testing.T) {
+	report := recordBriefly(t, "--seed=2", "--faults=plain,wipe,expire",
+		"--members=4", "--archives=2", "--rate=200", "--duration=15s")
+	wantCounts(t, report, "edits owed by the history", "edits listed by the history")
+}
+
 // recordBriefly makes a run. Its rounds are too short for cores that are shared, so agreement that takes over 20 is
 // reported, and fails it at 100. Nothing else is excused. The recorder starts its own program again,
 // so it is built and not called.

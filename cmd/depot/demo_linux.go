@@ -58,6 +58,7 @@ func (c *demoCmd) welcome(t *terminal.Terminal, d *demo.Demo, binary string) err
 	line("  depot status")
 	line(`  depot patch %s '{"brake_pads":"new","inspections":{"$inc":1}}'`, demo.SampleKey)
 	line("  depot get %s --url %s   # saved at %s, read at %s", demo.SampleKey, there.URL, here.Name, there.Name)
+	line("  depot history %s", demo.SampleKey)
 	line("  depot query --prefix wagon/ --group /status")
 	line("  depot conflicts")
 	line("  depot resolve %s", demo.ConflictKey)

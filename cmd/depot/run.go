@@ -34,6 +34,8 @@ type commands struct {
 	Schema    records.SchemaCmd    `cmd:"" group:"Records" help:"Set, list and delete the schemas of documents."`
 	Watch     records.WatchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
 	Changes   records.ChangesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
+	History   records.HistoryCmd   `cmd:"" group:"Records" help:"Print a record's past edits, and what each changed."`
+	Archive   records.ArchiveCmd   `cmd:"" group:"Records" help:"Choose the members that keep history."`
 	Conflicts records.ConflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
 	Resolve   records.ResolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
 	Import    records.ImportCmd    `cmd:"" group:"Records" help:"Load records from JSON or CSV."`

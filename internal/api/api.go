@@ -17,10 +17,12 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"depotledger.example/depot/internal/api/admission"
 	"depotledger.example/depot/internal/api/metrics"
+	"depotledger.example/depot/internal/archive"
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/auth/issuer"
 	"depotledger.example/depot/internal/auth/role"
@@ -29,6 +31,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -50,6 +53,9 @@ type Node interface {
 	DeclareIndex(ctx context.Context, after replica.Session, d index.Declaration) error
 	DropIndex(ctx context.Context, after replica.Session, name string) error
 	Declare(ctx context.Context, after replica.Session, change declared.Change) (replica.Session, error)
+	Archives(after replica.Session) (*archive.Service, error)
+	DeclareArchives(ctx context.Context, after replica.Session, members []string, prefixes keyset.Set,
+		keep time.Duration, author string) (replica.Session, error)
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica
@@ -106,6 +112,7 @@ type server struct {
 	issuers  *declared.View[*issuer.Verifier]
 	blocks   *declared.View[issuer.Blocks]
 	schemas  *declared.View[*schema.Rules]
+	askers   *semaphore.Weighted // of the archives
 	required *declared.View[*required.Fields]
 
 	deadlines  deadlines
@@ -171,6 +178,7 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		issuers: declared.NewView(declared.Issuers, issuer.NewVerifier),
 		blocks:  declared.NewView(declared.Blocks, issuer.ReadBlocks),
 		schemas: declared.NewView(declared.Schemas, new(schemaCompiler).rules), required: required.NewView(),
+		askers: semaphore.NewWeighted(askersMax),
 	}
 	sources.CertificateExpiry, sources.Bytes, sources.Watchers, sources.ErrorCodes = id.Expiry, s.bytes, s.watchers, problemCodes()
 	s.metrics = metrics.New(sources)

@@ -105,6 +105,16 @@ func (c *call) readChanges(after replica.Session, q replica.FeedQuery) (replica.
 }
 
 func (a *answer) change(e *replica.FeedEdit, withDocument bool) {
+	if a.changeMembers(e); e.Document != nil {
+		a.document(*e.Document)
+	} else if withDocument && document.IsKey(e.Key) {
+		a.raw(`,"doc_omitted":true`)
+	}
+	a.raw("}")
+}
+
+// changeMembers begins a change's object, and leaves it open.
+func (a *answer) changeMembers(e *replica.FeedEdit) {
 	a.buf = append(e.AppendID(a.raw(`{"key":`).quote(clientKey(e.Key)).raw(`,"dot":"`).buf), '"')
 	switch patch := document.IsKey(e.Key); {
 	case patch && e.Tombstone:
@@ -122,10 +132,4 @@ func (a *answer) change(e *replica.FeedEdit, withDocument bool) {
 	}
 	a.source(&e.Version)
 	a.buf = append(e.AppendBatchID(a.raw(`,"batch":"`).buf), '"')
-	if e.Document != nil {
-		a.document(*e.Document)
-	} else if withDocument && document.IsKey(e.Key) {
-		a.raw(`,"doc_omitted":true`)
-	}
-	a.raw("}")
 }

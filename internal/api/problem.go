@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"depotledger.example/depot/internal/archive"
 	"depotledger.example/depot/internal/auth/issuer"
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
@@ -17,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/history"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
@@ -40,6 +42,9 @@ const (
 	forbidden           code = "forbidden"
 	memberRemoved       code = "member_removed"
 	notFound            code = "not_found"
+	notArchived         code = "not_archived"
+	historyGone         code = "history_gone"
+	archiveUnreachable  code = "archive_unreachable"
 	methodNotAllowed    code = "method_not_allowed"
 	conflict            code = "conflict"
 	tooManySiblings     code = "too_many_siblings"
@@ -75,7 +80,8 @@ var problems = []struct {
 	causes []error
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
-	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, schema.ErrBad, issuer.ErrBad, node.ErrRemoveSelf, node.ErrExcusesMajority, selector.ErrBad, index.ErrBadDeclaration, declared.ErrBadName}},
+	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, schema.ErrBad, issuer.ErrBad, node.ErrRemoveSelf, node.ErrExcusesMajority, selector.ErrBad, index.ErrBadDeclaration,
+		archive.ErrBadDeclaration, declared.ErrBadName}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
 	{noIndex, 400, []error{index.ErrNoIndex}},
@@ -83,6 +89,7 @@ var problems = []struct {
 	{forbidden, 403, []error{document.ErrEmptied}},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
 	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared}},
+	{notArchived, 404, []error{history.ErrNotArchived}},
 	{methodNotAllowed, 405, nil},
 	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
@@ -91,8 +98,10 @@ var problems = []struct {
 	{sessionLost, 409, []error{replica.ErrSessionLost}},
 	{upgradeRequired, 409, []error{format.ErrUpgradeRequired}},
 	{positionGone, 410, []error{replica.ErrPositionGone, index.ErrCursorGone}},
+	{historyGone, 410, []error{history.ErrTooEarly}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
-	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge, schema.ErrTooCostly}},
+	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge,
+		history.ErrTooLarge, schema.ErrTooCostly}},
 	{unsupportedEncoding, 415, nil},
 	{notHeld, 421, []error{edge.ErrNotHeld}},
 	{memberOnly, 421, nil},
@@ -103,6 +112,7 @@ var problems = []struct {
 	{parent.Behind, 503, nil},
 	{parent.HomeUnreachable, 503, nil},
 	{syncing, 503, []error{node.ErrSyncing, node.ErrPolicyBehind, edge.ErrFilling}},
+	{archiveUnreachable, 503, nil},
 	{indexBuilding, 503, []error{index.ErrBuilding}},
 	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
 	{damaged, 503, []error{replica.ErrDamaged}},

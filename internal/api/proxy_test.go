@@ -48,7 +48,9 @@ func TestEveryPathThatTakesGETTakesHEAD(t *testing.T) {
 	d.put("k", "v")
 	d.do("PATCH", docPath+"k", `{"a":1}`).is(200)
 	for _, rt := range routes {
-		if path := rt.path; rt.method == http.MethodGet {
+		if path := rt.path; path == historyPath {
+			d.do("HEAD", path, "").is(404) // as GET is, with no archive
+		} else if rt.method == http.MethodGet {
 			if strings.HasSuffix(path, "/") {
 				path += "k"
 			}

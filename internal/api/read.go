@@ -12,6 +12,9 @@ import (
 var errTooManyReads = overloaded.with("too many reads are in progress")
 
 func (c *call) get() error {
+	if c.parameters.Has(atParameter) {
+		return c.getPast()
+	}
 	q := c.query()
 	most, sources := q.limit(0, siblingLimitMax), q.flag("sources")
 	after, err := c.session()

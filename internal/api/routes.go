@@ -46,10 +46,12 @@ var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHe
 var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "contexts", "keys_only", "reverse"}
 
 var routes = append([]route{
-	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get, query: terms{"limit"}},
+	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get,
+		query: terms{"limit", atParameter}},
 	{method: "PUT", path: keyPath, right: token.Edit, name: "put", handle: writing(writeCall.put), headers: writeTerms},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: writing(writeCall.delete), headers: writeTerms},
-	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get, query: terms{"sources"}},
+	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get,
+		query: terms{"sources", atParameter}},
 	{method: "PATCH", path: docPath, space: documents, right: token.Edit, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
 	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: writing(writeCall.delete), headers: writeTerms},
 	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: paged((*call).scan), query: append(terms{"increments"}, scanTerms...)},
@@ -59,6 +61,11 @@ var routes = append([]route{
 	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
 	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit", "wait", "include"}},
+	{method: "GET", path: historyPath, right: token.Read, name: "history", handle: paged((*call).history),
+		query: historyTerms},
+	{method: "GET", path: archivesPath, right: token.Admin, handle: admin(adminCall.getArchives)},
+	{method: "PUT", path: archivesPath, right: token.Admin, handle: admin(adminCall.putArchives)},
+	{method: "DELETE", path: archivesPath, right: token.Admin, handle: admin(adminCall.deleteArchives)},
 	{method: "POST", path: queryPath, right: token.Read, name: "query", handle: paged((*call).find)},
 	{method: "GET", path: "/v1/indexes", handle: (*call).listIndexes},
 	{method: "GET", path: indexPath, handle: (*call).getIndex},

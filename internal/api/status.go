@@ -12,6 +12,13 @@ import (
 //go:embed openapi.json
 var openAPIDocument []byte
 
+// setPresentSession gives an answer that has read no record here a session all the same, if the site serves reads.
+func (c *call) setPresentSession() {
+	if _, at, err := c.backend.GetMany(c.deadlines.next(), replica.Session{}, nil); err == nil {
+		c.setSession(at)
+	}
+}
+
 func (c *call) status() error {
 	q := c.query()
 	wantsSession := q.flag("session")
@@ -19,9 +26,7 @@ func (c *call) status() error {
 		return q.err
 	}
 	if wantsSession { // by which a client that may not read can mark its first write
-		if _, at, err := c.backend.GetMany(c.deadlines.next(), replica.Session{}, nil); err == nil {
-			c.setSession(at)
-		}
+		c.setPresentSession()
 	}
 	document := c.backend.StatusDocument()
 	switch status := document.(type) {

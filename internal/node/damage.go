@@ -61,7 +61,11 @@ func (n *Node) damageStatus(current *incarnation) DamageStatus {
 }
 
 // Scrub starts a pass over all that is stored. Status shows when it has ended.
-func (n *Node) Scrub() { n.incarnation.Load().upkeep.scrubber.Start() }
+func (n *Node) Scrub() {
+	current := n.incarnation.Load()
+	current.upkeep.scrubber.Start()
+	current.archives.Scrub()
+}
 
 // Damaged returns the ranges of keys that are waiting for a good copy.
 func (n *Node) Damaged() []store.Range { return n.incarnation.Load().replica.Damage().Ranges() }

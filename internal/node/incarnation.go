@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"depotledger.example/depot/internal/archive"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/parent"
@@ -25,6 +26,7 @@ type incarnation struct {
 	replica  *replica.Replica
 	gossip   *replication.Gossip
 	indexes  *index.Set
+	archives *archive.Service
 	parent   *parent.Parent
 	recovery *datadir.Recovery
 	upkeep   upkeep
@@ -39,7 +41,9 @@ var errListen = errors.New("listen for peers (--peer-listen says where)")
 // open starts an incarnation, and makes it the node's.
 // Only the first of a process accepts stale data: the operator has not been asked about what comes later.
 func (n *Node) open(acceptStale bool) error {
-	opened, err := n.folder.OpenReplica(n.replicaOptions(), acceptStale)
+	opts, custody := n.replicaOptions(), new(archive.Custody)
+	opts.KeepsOwn = custody.Keeps
+	opened, err := n.folder.OpenReplica(opts, acceptStale)
 	if err != nil {
 		return err
 	}
@@ -66,6 +70,7 @@ func (n *Node) open(acceptStale bool) error {
 		Answer:          current.parent.Answer,
 	}, ln)
 	current.indexes = index.Open(r.Engine, r.KV(), n.opts.Logger)
+	current.archives = archive.Start(archiveHost{current.gossip, n, current}, r, custody, n.opts.Logger)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
 	current.parent.Start()
@@ -121,6 +126,7 @@ func (in *incarnation) close() error {
 	// Gossip may be waiting for a disk that will never have room.
 	in.replica.Interrupt()
 	in.parent.Close()
+	in.archives.Close()
 	in.upkeep.close()
 	in.indexes.Close()
 	in.gossip.NoteLevel()

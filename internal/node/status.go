@@ -231,6 +231,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 			f.FailingIndexes = append(f.FailingIndexes, ix.Name)
 		}
 	}
+	f.Archive = archiveFacts(current)
 	f.LogDamaged, f.ChangesCutShort = current.replica.Log().Damaged(), current.replica.Feed().CutShort()
 	f.StrandedLogs, f.StrandedEdits = current.recovery.Stranded()
 	if f.DiskFull = f.DiskFull || current.replica.AwaitsRoom(); classify(f.Failure) == lifecycle.TimeGap { // the disk has not failed

@@ -1,5 +1,5 @@
-import { AccessCalls } from "./access.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
+import { HistoryCalls } from "./history.js";
 import { understood } from "./options.js";
 import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
@@ -69,7 +69,7 @@ export interface WatchOptions extends ReadOptions {
  * A client that is pinned to one replica. It carries the replica's session from call to call,
  * so it reads its own writes. Failed calls are retried, and a retry never makes a second version.
  */
-export class Client extends AccessCalls {
+export class Client extends HistoryCalls {
   readonly #transport: Transport;
 
   constructor(url: string, options: ClientOptions) {

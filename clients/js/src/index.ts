@@ -2,6 +2,8 @@ export type { Declared, Finding, Issuer, Role, Schema } from "./access.js";
 export { Client } from "./client.js";
 export type { ChangesOptions, ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "./client.js";
 export { DepotError, OutcomeUnknown } from "./errors.js";
+export type { Archives, ArchiveSpec, Coverage, Difference, Gap } from "./history.js";
+export type { HistoryOptions, HistoryPage, Past, PastChange } from "./history.js";
 export { inc, max, min } from "./patch.js";
 export type { Group, Index, IndexSpec, Operators, QueryOptions, Scalar, Selection } from "./queries.js";
 export type * from "./records.js";

@@ -10,6 +10,7 @@ const known = {
   write: [...read, "idempotencyKey", "copies", "ifMatch", "ifAbsent"],
   watch: [...read, "prefix", "after", "contexts"],
   changes: [...read, "prefix", "limit", "waitMs", "includeDocs"],
+  history: [...read, "key", "prefix", "author", "since", "until", "diffs", "pageSize", "after"],
   keys: ["docs", "values"],
   op: ["op", "key", "value", "patch", "context", "ifMatch", "ifAbsent"],
   tablet: ["parents", "token", "prefixes", "author", "name", "retryForMs"],

@@ -65,7 +65,7 @@ export function parseChanges(page: Changes): Changes {
   return { ...page, changes: page.changes.map((change) => ({ ...change, rounded: holdsUnsafe([change.value, change.doc, change.conflicts]) })) };
 }
 
-function holdsUnsafe(value: unknown): boolean {
+export function holdsUnsafe(value: unknown): boolean {
   if (typeof value === "number") return Math.abs(value) > Number.MAX_SAFE_INTEGER;
   return typeof value === "object" && value !== null && Object.values(value).some(holdsUnsafe);
 }

@@ -44,9 +44,13 @@ type crews struct {
 // fleetKey numbers the fleet from 800000, so that a list has it after the user's two.
 func fleetKey(i int) string { return fmt.Sprintf("wagon/%d", 800_000+i) }
 
-// stock loads the sample documents and their indexes, and waits until they are everywhere.
+// stock makes the first two depots archives, loads the sample documents and their indexes, and waits until they are
+// everywhere.
 func (c crews) stock(ctx context.Context) error {
 	york, leeds := c.depots[0], c.depots[1]
+	if _, err := york.SetArchives(ctx, client.Archives{Members: Names[:2], Keep: "1d"}); err != nil {
+		return err
+	}
 	for _, index := range indexes {
 		if _, err := york.CreateIndex(ctx, index); err != nil {
 			return err

@@ -35,7 +35,7 @@ func showDocument(w io.Writer, doc client.Document) {
 	if doc.Partial {
 		fmt.Fprintln(w, "\nthere is more: the document is too large to read at once")
 	}
-	if len(doc.Conflicts) > 0 {
+	if len(doc.Conflicts) > 0 && doc.Context != "" {
 		fmt.Fprintf(w, "\ncontext: %s\n", doc.Context)
 	}
 }

@@ -18,7 +18,8 @@ type GetCmd struct {
 	Key string `arg:"" help:"The key."`
 	// Raw gives the exact bytes. It is off since they may upset a terminal, and cannot show siblings. Give it in a pipe. The gain was not
 	// measured, and there is no journal entry.
-	Raw bool `help:"Write the value's exact bytes. Fails if there are siblings."`
+	Raw bool   `help:"Write the value's exact bytes. Fails if there are siblings."`
+	At  moment `placeholder:"TIME" help:"As it was then, from an archive: 2027-01-05T12:00:00Z, a local '2027-01-05 12:00', or an age such as 90m or 3d."`
 	space
 	target.Remote
 }
@@ -27,17 +28,26 @@ func (*GetCmd) Help() string {
 	return display.Help("Prints the key's value, or all its siblings if it was edited concurrently. "+
 		"If it has no value, prints its document and any conflicts in that. Exits with 3 if it has neither.",
 		"depot get wagon/7",
+		"depot get wagon/7 --at 3d",
 		"depot get wagon/7 --json | jq -r .context",
 		"depot get wagon/7/photo --raw > photo.jpg")
 }
 
 func (c *GetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	if !c.At.at.IsZero() {
+		return c.printPast(ctx, t, depot)
+	}
 	item, doc, err := c.read(ctx, depot, c.Key)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case doc != nil:
+	} else if doc != nil {
 		return c.printDocument(t, *doc)
+	}
+	return c.printItem(t, item)
+}
+
+func (c *GetCmd) printItem(t *terminal.Terminal, item client.Item) (err error) {
+	switch {
 	case c.JSON:
 		err = t.JSON(item)
 	case len(item.Siblings) > 1 && c.Raw:
@@ -90,7 +100,9 @@ func showSiblings(w io.Writer, item client.Item) {
 		fmt.Fprintf(w, "\n[%d] from %s at %s, dot %s\n", i+1, s.Member+byAuthor(s.Author), display.Saved(s.SavedAt, s.Time), s.Dot)
 		fmt.Fprintf(w, "    %s\n", strings.ReplaceAll(display.Printable(s.Value), "\n", "\n    "))
 	}
-	fmt.Fprintf(w, "\ncontext: %s\n", item.Context)
+	if item.Context != "" {
+		fmt.Fprintf(w, "\ncontext: %s\n", item.Context)
+	}
 }
 
 func byAuthor(name string) string {

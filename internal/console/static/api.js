@@ -122,6 +122,11 @@ export class Client {
     return JSON.parse(await this.#text(path, options));
   }
 
+  // text reads JSON as text, so that no number is rounded.
+  async text(path, signal) {
+    return this.#text(path, { signal });
+  }
+
   // scan lists values, or documents if docs is set.
   async scan({ docs, ...query }, signal) {
     if (!docs) return this.call("v1/kv?" + new URLSearchParams(query), { signal });

@@ -8,6 +8,7 @@ import { draftOf, draftsSurviveReload, setDraft, useDrafts } from "./drafts.js";
 import { rebaseDocument } from "./edits.js";
 import { isConflicted } from "./listing.js";
 import { Editor, rebaseValue, useText } from "./editor.js";
+import { Timeline } from "./timeline.js";
 import { exists, verdict } from "./verdict.js";
 
 // Reading one key again is cheaper for the node than a watch, which follows its whole log.
@@ -119,7 +120,8 @@ export function Record({ api, route, docs, onRead, onWritten }) {
       <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item} siblings=${item.siblings} form=${draft?.form} setForm=${setForm} write=${save}>
         ${exists(item) && html`<${Delete} siblings=${item.siblings?.length} onAsk=${() => setHeld(item)} onDelete=${() => save(null)} />`}
       <//>
-    </fieldset>`}`;
+    </fieldset>`}
+    ${read && html`<${Timeline} api=${api} name=${key} docs=${docs} state=${state(read.item)} />`}`;
 }
 
 // overtaking says what a save would do, now that there is a later read than the one on the screen.

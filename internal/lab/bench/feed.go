@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"time"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/lab/feeder"
 	"depotledger.example/depot/internal/lab/load"
@@ -30,6 +32,7 @@ type Feed struct {
 	Audit   records.Sample `default:"0" help:"Check one record in 4 to this power at the end."`
 	Index   bool           `help:"Keep an index at every member. The values must be documents."`
 	Indexes int            `default:"0" enum:"0,1,2,3" help:"Keep so many instead."`
+	Archive string         `default:"none" enum:"none,self,other" help:"Declare the member an archive of every key, or another, which never gives a receipt."`
 }
 
 func (b Feed) extras() Extras {
@@ -53,6 +56,9 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 		return nil, err
 	}
 	defer f.Close()
+	if err := b.declareArchive(ctx, r, f); err != nil {
+		return nil, err
+	}
 	var syncs report.Times
 	err = r.drive(ctx, func(ctx context.Context) (err error) {
 		syncs, err = r.bareSyncs(ctx)
@@ -94,6 +100,18 @@ func (b Feed) Measure(ctx context.Context, log io.Writer) (*report.Sheet, error)
 	sheet.Add("data_folder", float64(folder)/(1<<30), "GiB")
 	addCosts(sheet, result)
 	return sheet, nil
+}
+
+func (b Feed) declareArchive(ctx context.Context, r *rig, f *feeder.Feeder) error {
+	if b.Archive == "none" {
+		return nil
+	}
+	name := f.Real.Name
+	if b.Archive == "other" {
+		name = filepath.Base(f.Dirs[0])
+	}
+	_, err := r.clients[0].SetArchives(ctx, client.Archives{Members: []string{name}})
+	return err
 }
 
 // addDelays goes far into the tail, since an edit waits for the slowest of hundreds of members.

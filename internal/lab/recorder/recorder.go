@@ -35,6 +35,7 @@ type Options struct {
 	Members    int
 	Uncallable int // how many of them can only call out
 	Edges      int
+	Archives   int // how many of the members keep history
 	Rate       int // pieces of work a second
 	Bulk       int // edits a second on top of those, which are not recorded
 	Hands      int // faults that may be under way at once
@@ -46,21 +47,25 @@ type Options struct {
 // expires reports whether the faults need a short retention.
 func (o *Options) expires() bool { return o.Faults.Has("expire") || o.Faults.Has("resync") }
 
+// roomyLog is the one limit on the log that a phase does not reach.
+const roomyLog = "4MiB"
+
 // RecordName is the record's file in Options.Out.
 const RecordName = "record.jsonl.gz"
 
 // A run is one cluster under test.
 type run struct {
-	opt     *Options
-	c       *rig.Cluster
-	load    *workload.Load
-	faults  *fault.Injector
-	clients map[string]*workload.Client
-	pusher  *workload.Pusher
-	bulk    *workload.Bulk
-	revoked string // a token that was revoked before the first survey
-	surveys int
-	late    string // the members' statuses, if they have been slow to agree since the last survey
+	opt      *Options
+	c        *rig.Cluster
+	load     *workload.Load
+	faults   *fault.Injector
+	clients  map[string]*workload.Client
+	pusher   *workload.Pusher
+	bulk     *workload.Bulk
+	revoked  string // a token that was revoked before the first survey
+	archives archives
+	surveys  int
+	late     string // the members' statuses, if they have been slow to agree since the last survey
 
 	everDestroyed bool // a member's disk has been replaced
 }
@@ -116,7 +121,7 @@ func begin(opt *Options, rng *rand.Rand) *run {
 		Founders: opt.Members, Uncallable: opt.Uncallable, Disk: opt.Faults.Disk(), Progress: opt.Progress, OneCore: opt.Bulk > 0,
 	}
 	config.Delay = []time.Duration{0, 2 * time.Millisecond, 15 * time.Millisecond}[rng.IntN(3)]
-	logLimit, memory := []string{"16KiB", "128KiB", "4MiB"}[rng.IntN(3)], []string{"16MiB", "128MiB"}[rng.IntN(2)]
+	logLimit, memory := []string{"16KiB", "128KiB", roomyLog}[rng.IntN(3)], []string{"16MiB", "128MiB"}[rng.IntN(2)]
 	if opt.Faults.Has("shortdisk") || opt.Faults.Has("dictionary") { // or the log would make good the damage
 		logLimit = "16KiB"
 	}

@@ -108,6 +108,9 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 		}
 	})
 	r.load.Policies.Survey(s.Survey, members)
+	if r.opt.Archives > 0 {
+		r.surveyHistory(s.Survey, pages[0])
+	}
 	for _, check := range ph.Checks {
 		check()
 	}

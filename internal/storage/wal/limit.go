@@ -50,6 +50,15 @@ func (l *Log) Trim(stable causal.Clock, flush bool) {
 // KeepAfter makes the log keep the entries after position, though they are stable, while it has room.
 func (l *Log) KeepAfter(position uint64) { l.keepAfter.Store(position) }
 
+// KeepOwn has the log ask before it drops own edits that are stable, and gives the last of them. While keeps says yes
+// they stay, unless the log is at its limit and they take over half of that.
+func (l *Log) KeepOwn(keeps func(last causal.Clock) bool) { l.keepsOwn.Store(&keeps) }
+
+func (l *Log) keeps(own segment, overLimit bool) bool {
+	keeps := l.keepsOwn.Load()
+	return keeps != nil && !(overLimit && l.own.size() > l.opts.Limit/2) && (*keeps)(own.clock())
+}
+
 // shed repairs damaged segments, and drops those that are stable, or that the limit has no room for.
 func (l *Log) shed() error {
 	l.witness.settle()
@@ -103,7 +112,7 @@ func (l *Log) shedSegment() (dropped bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if !own.empty() && own.coveredBy(stable) && !l.spares(own) {
+	if !own.empty() && own.coveredBy(stable) && !l.spares(own) && !l.keeps(own, overLimit) {
 		if dropped, err := l.drop(l.own, own, ownSealed, overLimit); dropped || err != nil {
 			return dropped, err
 		}

@@ -144,6 +144,7 @@ type Log struct {
 	workers                     sync.WaitGroup
 
 	keepAfter     atomic.Uint64
+	keepsOwn      atomic.Pointer[func(causal.Clock) bool]
 	firstUnproven causal.Table[uint64] // see LeaveOutUnproven; it never changes
 
 	mu                    sync.Mutex

@@ -23,10 +23,12 @@ const (
 	Issuers Kind = "issuers"
 	Schemas Kind = "schemas"
 	Blocks  Kind = "blocks"
+	// Archives may be declared only at level 4.
+	Archives Kind = "archives"
 )
 
-// Grants reports whether a declaration of the kind allows something. The others only forbid.
-func (k Kind) Grants() bool { return k != Schemas && k != Blocks }
+// Grants reports whether a declaration of the kind allows something. The others only forbid, or keep something.
+func (k Kind) Grants() bool { return k != Schemas && k != Blocks && k != Archives }
 
 // Keys returns the range of the kind's records.
 func (k Kind) Keys() store.Range {

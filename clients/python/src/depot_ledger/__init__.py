@@ -2,11 +2,13 @@
 
 from .client import Client
 from .errors import DepotError, OutcomeUnknown, SessionLost
+from .history import Coverage, Difference, Gap, HistoryPage, PastChange
 from .patch import inc, maximum, minimum
 from .queries import Group, Index
 from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Written
 
 __all__ = [
-    "Change", "Changes", "Client", "Conflict", "DepotError", "Document", "Event", "FieldValue", "Group", "Index",
-    "Item", "Op", "OutcomeUnknown", "Records", "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
+    "Change", "Changes", "Client", "Conflict", "Coverage", "DepotError", "Difference", "Document", "Event",
+    "FieldValue", "Gap", "Group", "HistoryPage", "Index", "Item", "Op", "OutcomeUnknown", "PastChange", "Records",
+    "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
 ]

@@ -12,6 +12,7 @@ from urllib.parse import quote, urlencode
 from . import records
 from .access import AccessCalls
 from .errors import DepotError, OutcomeUnknown
+from .history import HistoryCalls
 from .patch import clone, diff, sets, touches
 from .queries import Group, Index, add_groups, named_path, parse_index, path_list
 from .records import Changes, Document, Event, Item, Json, Op, Records, Written
@@ -29,7 +30,7 @@ PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 LATER_PAGE_SIZE = 1000
 
 
-class Client(AccessCalls):
+class Client(AccessCalls, HistoryCalls):
     """A client that is pinned to one replica.
 
     It carries the replica's session from call to call, so it reads its own writes. Failed calls are

@@ -35,6 +35,7 @@ func (h *hand) mayDestroy(m *rig.Member) bool {
 func (in *Injector) empty(m *rig.Member) {
 	in.c.Kill(m)
 	rig.Must(os.RemoveAll(m.Data()))
+	rig.Must(os.RemoveAll(filepath.Join(m.Dir(), "archive")))
 }
 
 func wipe(h *hand, m *rig.Member) {

@@ -41,7 +41,8 @@ type Judge struct {
 	aside    map[*write]int64          // when an edge first began to set each aside
 	events   []*record.Entry           // faults, damage, new disks and salvages
 
-	leftWatch map[watchedWrite]bool // see forgetAsideInWatch
+	surveyed  map[int]map[string]bool // see surveyShows
+	leftWatch map[watchedWrite]bool   // see forgetAsideInWatch
 
 	Failures []Failure
 	Counts   map[string]int
@@ -54,13 +55,14 @@ func Check(entries []*record.Entry) *Judge {
 		lives: map[int]*diskLife{}, cluster: newScope(), sessions: map[int]*knowledge{}, backups: map[int]*knowledge{}, dots: map[string]string{},
 		streams: map[int]*knowledge{}, touching: map[string][]*write{}, edges: map[string]bool{},
 		aside: map[*write]int64{}, claims: map[string][]*copiesClaim{}, Counts: map[string]int{}, reported: map[string]bool{},
-		leftWatch: map[watchedWrite]bool{}}
+		surveyed: map[int]map[string]bool{}, leftWatch: map[watchedWrite]bool{}}
 	j.index()
 	j.link()
 	j.replay()
 	j.compare()
 	j.checkRaces()
 	j.checkPolicies()
+	j.checkHistories()
 	for _, change := range j.policies {
 		if change.Prefixes != nil && change.Code == "" {
 			j.checkEnforced(change)

@@ -28,6 +28,7 @@ const (
 	KindMirror  = "mirror"  // what a watcher held at a survey
 	KindEvent   = "event"   // a change that a watch reported
 	KindFeed    = "feed"    // what a feed listed, from a position taken at Start until a survey or position_gone
+	KindHistory = "history" // all that the archives listed at a survey, of the time from Start on
 	KindParent  = "parent"  // an edge has called the member named in Text, or its status has named that as its parent
 	KindPolicy  = "policy"  // an attempt to narrow the role, or declare the schema, whose path is in Key
 	KindProbe   = "probe"   // whether a site allowed the permission in Text of such a role or schema
@@ -95,10 +96,17 @@ type Entry struct {
 	Level   Wait     `json:"level,omitzero"`  // from the healing until all were ready, with one clock, by the fastest member, so that one whose rounds hang cannot hide that
 	Wait             // and until every scrub and repair had ended too, by the slowest
 	Changes []Change `json:"changes,omitempty"`
+	Gaps    []Gap    `json:"gaps,omitempty"`
 	Listed  []Line   `json:"listed,omitempty"`
 	Promise string   `json:"promise,omitempty"`
 	Excuse  string   `json:"excuse,omitempty"`
 	Calls   []int    `json:"calls,omitempty"`
+}
+
+// A Gap is consecutive edits that the history says it lacks.
+type Gap struct {
+	First string `json:"first"`
+	Edits uint64 `json:"edits"`
 }
 
 // SoundPush is the Push of a request that has nothing wrong with it.

@@ -160,18 +160,22 @@ func (f *Follower) drain() bool {
 			f.since = f.c.Record.Now()
 		}
 		for _, change := range page.Changes {
-			if strings.HasPrefix(change.Key, BulkPrefix) || strings.HasPrefix(change.Key, fillerPrefix) {
-				continue
+			if c, recorded := Recorded(change.Change, change.Value); recorded {
+				f.changes = append(f.changes, c)
 			}
-			if value, ok := change.Value.(string); ok {
-				change.Name = nameOf(value)
-			}
-			f.changes = append(f.changes, change.Change)
 		}
 		if f.position = page.Next; !page.More {
 			return true
 		}
 	}
+}
+
+// Recorded returns a change with the name of its value, and reports whether the writes of its key are in the record.
+func Recorded(c record.Change, value any) (_ record.Change, recorded bool) {
+	if value, ok := value.(string); ok {
+		c.Name = nameOf(value)
+	}
+	return c, !strings.HasPrefix(c.Key, BulkPrefix) && !strings.HasPrefix(c.Key, fillerPrefix)
 }
 
 // Report records the mirrors and the feed beside a survey, once the mirrors have had time to match it.

@@ -1,0 +1,36 @@
+// Declares an archive, and reads a record's past from it.
+import assert from "node:assert/strict";
+import { Client } from "depot-ledger";
+
+const [url, token] = process.argv.slice(2);
+const client = new Client(url, { token });
+const key = "js/wagon 7&+";
+const pause = () => new Promise((resolve) => setTimeout(resolve, 5));
+
+await assert.rejects(client.getDocAt(key, new Date()), { code: "not_archived" });
+assert.equal((await client.setArchives({ members: ["leeds"], prefixes: ["js/"], keep: "7d" })).keep, "7d");
+while ((await client.archives()).archives[0].state !== "keeping") await pause();
+await pause();
+const { context } = await client.patch(key, { tread: 31 });
+await client.put(key, "photo");
+await pause();
+const then = new Date();
+await pause();
+await client.patch(key, { tread: 30 }, context);
+
+const changes = [];
+for await (const page of client.history({ key, diffs: true, pageSize: 1 })) {
+  assert.deepEqual([page.archive, page.gaps], ["leeds", []]);
+  changes.push(...page.changes);
+}
+assert.deepEqual(changes.map((change) => change.op), ["patch", "patch", "put"]);
+assert.deepEqual(changes[0].diff, [{ path: "/tread", before: [31], after: [30] }]);
+assert.deepEqual(changes[0].replaces, [changes[1].dot]);
+const past = await client.getDocAt(key, then);
+assert.deepEqual([past.doc, past.context, past.gaps], [{ tread: 31 }, undefined, []]);
+assert.equal((await client.getAt(key, then)).siblings[0].text, "photo");
+assert.equal((await client.getDocAt("js/none", then)).doc, null);
+await assert.rejects(client.getDocAt(key, "2020-01-01T00:00:00+01:00"), { code: "history_gone" });
+await assert.rejects(client.history({ key: undefined }).next(), { code: "bad_key" });
+await client.deleteArchives();
+assert.deepEqual((await client.archives()).members, []);

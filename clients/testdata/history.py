@@ -1,0 +1,36 @@
+"""Declares an archive, and reads a record's past from it."""
+
+import sys
+import time
+import unittest
+from datetime import datetime, timedelta
+
+from depot_ledger import Client, DepotError, Difference
+
+check = unittest.TestCase()
+depot = Client(sys.argv[1], sys.argv[2])
+key = "py/wagon 7&+"
+
+check.assertRaisesRegex(DepotError, "not_archived", depot.get_doc_at, key, datetime.now().astimezone())
+check.assertEqual(depot.set_archives(["leeds"], prefixes=["py/"], keep="7d")["keep"], "7d")
+while depot.archives()["archives"][0]["state"] != "keeping":
+    time.sleep(0.005)
+time.sleep(0.005)
+context = depot.patch(key, {"tread": 31}).context
+depot.put(key, "photo")
+time.sleep(0.005)
+then = datetime.now().astimezone()
+time.sleep(0.005)
+depot.patch(key, {"tread": 30}, context)
+
+pages = list(depot.history(key, diffs=True, page_size=1))
+changes = [change for page in pages for change in page.changes]
+check.assertEqual([c.change.op for c in changes], ["patch", "patch", "put"])
+check.assertEqual((changes[0].diff, changes[0].replaces), ([Difference("/tread", [31], [30])], [changes[1].change.dot]))
+document, coverage = depot.get_doc_at(key, then)
+check.assertEqual((document.doc, coverage.archive, coverage.gaps), ({"tread": 31}, "leeds", []))
+check.assertEqual(depot.get_at(key, then)[0].values, [b"photo"])
+check.assertEqual(next(depot.history(prefix="")).coverage.prefixes, ["py/"])
+check.assertRaisesRegex(DepotError, "history_gone", depot.get_doc_at, key, then - timedelta(days=1))
+depot.delete_archives()
+check.assertEqual(depot.archives()["members"], [])
