@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/display"
 	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/settle"
 	"depotledger.example/depot/internal/cli/terminal"
 )
 
@@ -98,7 +99,7 @@ func (c *ResolveCmd) settle(ctx context.Context, t *terminal.Terminal, depot *cl
 		} else if !json.Valid(value) {
 			return exit.Fail(exit.Usage, `quotes around text: "like this"`, "%s is not JSON", display.Printable(value))
 		}
-		result, err := depot.Patch(ctx, c.Key, conflict.Patch(replacing(value, values)), doc.Context)
+		result, err := depot.Patch(ctx, c.Key, conflict.Patch(settle.Replacing(value, values)), doc.Context)
 		if err != nil {
 			return err
 		}
@@ -109,24 +110,4 @@ func (c *ResolveCmd) settle(ctx context.Context, t *terminal.Terminal, depot *cl
 	}
 	t.Printf("saved %s: settled %d of %s\n", c.Key, settled, display.Count(len(doc.Conflicts), "conflict"))
 	return nil
-}
-
-// replacing returns the patch that leaves just value in the place of those that were shown. A patch merges objects, so it needs a null for each field that value lacks.
-func replacing(value json.RawMessage, shown [][]byte) any {
-	var fields map[string]json.RawMessage
-	if json.Unmarshal(value, &fields) != nil || fields == nil {
-		return value
-	}
-	patch, below := map[string]any{}, map[string][][]byte{}
-	for _, old := range shown {
-		var oldFields map[string]json.RawMessage
-		_ = json.Unmarshal(old, &oldFields) // only an object has any
-		for name, field := range oldFields {
-			patch[name], below[name] = nil, append(below[name], field)
-		}
-	}
-	for name, field := range fields {
-		patch[name] = replacing(field, below[name])
-	}
-	return patch
 }

@@ -18,11 +18,12 @@ import (
 
 // ResolveCmd is depot resolve.
 type ResolveCmd struct {
-	Key     string         `arg:"" help:"The key."`
+	Key     string         `arg:"" optional:"" help:"The key."`
 	Keep    string         `xor:"choice" placeholder:"DOT" help:"Keep the sibling with this dot."`
 	Value   *string        `xor:"choice" help:"Save this merged value. With -, standard input."`
 	Context client.Context `help:"The context that was printed with the siblings. Needed with --keep and --value."`
 	First   int            `placeholder:"N" help:"Show and replace only the first N siblings, of a key that has too many to read at once."`
+	many
 	space
 	target.Remote
 }
@@ -30,13 +31,20 @@ type ResolveCmd struct {
 func (*ResolveCmd) Help() string {
 	return display.Help("Shows the key's siblings, and asks which to keep or for a merged value. Only the siblings that were "+
 		"shown are replaced: one that arrives meanwhile stays. For a document it asks about each conflicting field; "+
-		"a script settles those with depot patch --context.",
+		"a script settles those with depot patch --context.\n\n"+
+		"With --prefix and --prefer it settles many conflicts by one rule, and leaves what that does not decide. "+
+		"It then exits with 4 if it left any. It only prints what it would do, until you add --apply.",
 		"depot resolve wagon/7",
 		`depot resolve wagon/7 --context "$context" --keep "$dot"`,
-		`depot resolve wagon/7 --context "$context" --value - < merged.json`)
+		`depot resolve wagon/7 --context "$context" --value - < merged.json`,
+		"depot resolve --prefix wagon/ --field /status --prefer member:york",
+		"depot resolve --prefix wagon/ --field /km --prefer greatest --apply")
 }
 
 func (c *ResolveCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	if c.many.given() || c.Key == "" {
+		return c.resolveMany(ctx, t, depot)
+	}
 	c.first = c.First
 	item, doc, err := c.read(ctx, depot, c.Key)
 	if err != nil {
