@@ -219,5 +219,8 @@ func (d *drain) outlastsDelta(now standing, left uint64) bool {
 	}
 	delivering := float64(e.done) / e.working.Seconds()
 	arriving := float64(now.edits-e.edits) / time.Since(e.began).Seconds()
-	return float64(left) > e.after.took.Seconds()*(delivering+arriving)
+	// The last state delta may only have been held up, and once writes have stopped the spool must keep to the bound.
+	const roundsMax = 10
+	took := e.after.took
+	return float64(left) > min(took, roundsMax*d.Round).Seconds()*delivering+took.Seconds()*arriving
 }
