@@ -62,7 +62,7 @@ func TestABenchmarkThatMissesAPromisePrintsItsFiguresAndFails(t *testing.T) {
 // A benchmark prints figures only after it has checked every answer and replica.
 func TestEveryBenchmarkRunsSmall(t *testing.T) {
 	t.Parallel()
-	binary, err := cluster.Build(t.Context(), t.TempDir())
+	binary, err := depotProgram()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -122,7 +122,7 @@ func TestEveryBenchmarkRunsSmall(t *testing.T) {
 
 func TestTheFeederKeepsAMemberLinkedAndChecksItsRecords(t *testing.T) {
 	t.Parallel()
-	binary, err := cluster.Build(t.Context(), t.TempDir())
+	binary, err := depotProgram()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -147,7 +147,7 @@ func TestACrowdOfEdgesIsComparedWithNone(t *testing.T) {
 
 func TestAMemberReturnsToOneThatIsFed(t *testing.T) {
 	t.Parallel()
-	binary, err := cluster.Build(t.Context(), t.TempDir())
+	binary, err := depotProgram()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -161,7 +161,7 @@ func TestAMemberReturnsToOneThatIsFed(t *testing.T) {
 
 func TestMembersRejoinSeveralThatAreFed(t *testing.T) {
 	t.Parallel()
-	binary, err := cluster.Build(t.Context(), t.TempDir())
+	binary, err := depotProgram()
 	if err != nil {
 		t.Fatal(err)
 	}

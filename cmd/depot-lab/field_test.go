@@ -6,13 +6,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
-
-	"depotledger.example/depot/internal/lab/cluster"
 )
 
 // A smallField is the recipe of docs/testing.md, with several machines in one.
@@ -26,13 +23,10 @@ type smallField struct {
 // foundField makes a kit whose ports are from port on, which must be below those that the kernel gives out.
 func foundField(t *testing.T, port int, flags string) *smallField {
 	dir := t.TempDir()
-	f, self := &smallField{T: t, dir: dir, kit: filepath.Join(dir, "kit"), ctx: t.Context()},
-		filepath.Join(dir, "depot-lab")
-	built, err := exec.Command("go", "build", "-o", self).CombinedOutput()
-	f.must(string(built), err)
+	f := &smallField{T: t, dir: dir, kit: filepath.Join(dir, "kit"), ctx: t.Context()}
 	f.must(lab(t, fmt.Sprint("field found --records 500 --seed 9 --rate 100 --cut-at 0 --quiet 1s --port ", port, " ",
 		flags), f.kit,
-		"--depot", f.must(cluster.Build(t.Context(), dir)), "--lab", self))
+		"--depot", f.must(depotProgram()), "--lab", f.must(labProgram())))
 	t.Cleanup(f.machines.Wait) // after the test's context has ended
 	return f
 }

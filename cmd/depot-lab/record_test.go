@@ -1,9 +1,9 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -36,12 +36,14 @@ func recordBriefly(t *testing.T, flags ...string) string {
 		t.Skip("starts a cluster of real processes")
 	}
 	t.Parallel()
-	lab := filepath.Join(t.TempDir(), "depot-lab")
-	if said, err := exec.CommandContext(t.Context(), "go", "build", "-o", lab, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, said)
+	lab, labErr := labProgram()
+	depot, err := depotProgram()
+	if err := errors.Join(labErr, err); err != nil {
+		t.Fatal(err)
 	}
+	flags = append([]string{"record", "--excuse=W15", "--binary=" + depot}, flags...)
 	var report strings.Builder
-	run := exec.CommandContext(t.Context(), lab, append([]string{"record", "--excuse=W15"}, flags...)...)
+	run := exec.CommandContext(t.Context(), lab, flags...)
 	run.Stdout, run.Stderr = io.MultiWriter(&report, t.Output()), t.Output()
 	if err := run.Run(); err != nil {
 		t.Fatal(err)
