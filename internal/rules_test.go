@@ -49,9 +49,9 @@ func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
 // those of earlier layers.
 var layers = [][]string{
 	{"codec", "keyset", "signal", "mtu", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
-	{"budget", "fanout", "timegap", "lifecycle"},
+	{"files/fileref", "files/pacer", "budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
-	{"format", "causal/abridge", "peercall"},
+	{"format", "causal/abridge", "peercall", "files/shelf"},
 	{"frame", "packed", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide", "view/selector", "edge/wire"},
 	{"archive/table", "storage/merge", "edge/outbox"},
@@ -62,8 +62,8 @@ var layers = [][]string{
 	{"system/membership"},
 	{"kv", "system/baseline", "transfer"},
 	{"system/declared"},
-	{"system/required", "auth/role", "auth/issuer", "edge/link"},
-	{"gc", "purge", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
+	{"system/required", "auth/role", "auth/issuer", "edge/link", "files/keepers"},
+	{"files", "gc", "purge", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},
 	{"archive", "replication/wire", "datadir"},

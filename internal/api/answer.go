@@ -16,6 +16,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/replica"
 )
 
@@ -135,6 +136,9 @@ func (a *answer) result(key string, r replica.Result) {
 	if r.Siblings > 0 {
 		a.buf = strconv.AppendInt(a.raw(`,"siblings":`).buf, int64(r.Siblings), 10)
 	}
+	if file := a.files[key]; file != nil && file.draft != nil {
+		a.fileSum(file.draft.Sum())
+	}
 	a.raw("}")
 }
 
@@ -154,7 +158,10 @@ func (a *answer) item(it replica.Item, most int) {
 	if it.Partial {
 		a.raw(`,"partial":true`)
 	}
-	a.raw(`,"siblings":[`)
+	if a.raw(`,"siblings":[`); fileref.IsKey(it.Key) {
+		a.fileSiblings(it, most)
+		return
+	}
 	n, more := 0, true
 	for ; more && n < len(it.Siblings); n++ {
 		more = a.nthSibling(it.Key, &it.Siblings[n], n, most)

@@ -31,6 +31,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -62,6 +63,8 @@ type Node interface {
 	Delivered() causal.Cover
 	InTouchAt() time.Time
 	Parent() *parent.Parent
+	Files() *files.Site
+	AdmitFile(ctx context.Context, key string) error
 	Withdrawn() bool
 	Status() node.Status
 	Leaving(name string) bool

@@ -20,6 +20,10 @@ type batchOp struct {
 	Patch   jsontext.Value `json:"patch"`
 	Context string         `json:"context"`
 
+	Upload string `json:"upload"`
+	Type   string `json:"type"`
+	SHA256 string `json:"sha256"`
+
 	IfMatch     jsontext.Value `json:"if_match"`
 	IfNoneMatch jsontext.Value `json:"if_none_match"`
 }
@@ -88,7 +92,9 @@ func (c writeCall) readBatch() ([]replica.Op, error) {
 func (c writeCall) checkOp(given batchOp) (replica.Op, error) {
 	kind, known := opKinds[given.Op]
 	if !known {
-		return replica.Op{}, badRequest.with(`op must be "put", "delete", "patch" or "delete_doc"`)
+		return replica.Op{}, badRequest.with(`op must be "put", "delete", "patch", "delete_doc", "put_file" or "delete_file"`)
+	} else if kind.space == fileRecords && c.node == nil {
+		return replica.Op{}, needsMember("files")
 	}
 	cond, err := given.condition()
 	if err != nil {
@@ -97,6 +103,11 @@ func (c writeCall) checkOp(given batchOp) (replica.Op, error) {
 	op, err := c.newOp(kind.space, given.Key, given.Context, cond, kind.deletes)
 	if err != nil {
 		return op, err
+	}
+	if kind.space == fileRecords && !kind.deletes {
+		return c.checkPutFile(op, given)
+	} else if given.Upload != "" || given.Type != "" || given.SHA256 != "" {
+		return op, badRequest.with(`only the op "put_file" takes upload, type and sha256`)
 	}
 	contents, err := given.contents(kind.space)
 	switch {
@@ -122,7 +133,10 @@ func (c writeCall) checkOp(given batchOp) (replica.Op, error) {
 var opKinds = map[string]struct {
 	space   space
 	deletes bool
-}{"put": {values, false}, "delete": {values, true}, "patch": {documents, false}, "delete_doc": {documents, true}}
+}{
+	"put": {values, false}, "delete": {values, true}, "patch": {documents, false}, "delete_doc": {documents, true},
+	"put_file": {fileRecords, false}, "delete_file": {fileRecords, true},
+}
 
 // condition refuses a null. That is what a program sends for the tag of a record which had none,
 // and to ignore it would make the write unconditionally.

@@ -21,14 +21,11 @@ const discardBytesMax = 2 * (batchBytesMax + batchContextBytesMax)
 // readBody returns the request's body, which lasts until the answer begins. The buffer, and
 // the call's hold on the budget, grow only as bytes arrive: a promised length reserves nothing.
 func (c *call) readBody(most int) ([]byte, error) {
-	if err := c.checkEncoding(); err != nil {
+	if err := c.checkFraming(); err != nil {
 		return nil, err
 	}
 	if c.r.ContentLength > int64(most) {
 		return nil, bodyTooLarge(most)
-	}
-	if c.r.ContentLength == 0 && !c.r.ProtoAtLeast(1, 1) { // the server hides its chunks, so they look like this
-		return nil, badRequest.with("HTTP/1.0 has no chunks: state a Content-Length above 0, or use HTTP/1.1")
 	}
 	room := most + 1 // the spare byte finds the end, or the excess
 	if c.r.ContentLength >= 0 {
@@ -61,8 +58,8 @@ func (c *call) readBody(most int) ([]byte, error) {
 	}
 }
 
-// checkEncoding refuses a body that would have to be decoded before it could be stored.
-func (c *call) checkEncoding() error {
+// checkFraming refuses a body that would have to be decoded before it could be stored, or that cannot be seen.
+func (c *call) checkFraming() error {
 	for _, header := range [...]string{"Content-Encoding", "Content-Transfer-Encoding"} {
 		for _, coding := range c.r.Header[header] {
 			if !slices.Contains([]string{"", "identity", "binary", "8bit", "7bit"}, strings.ToLower(coding)) {
@@ -70,6 +67,9 @@ func (c *call) checkEncoding() error {
 				return unsupportedEncoding.with("the body has the %s %.100q; send it unencoded", header, coding)
 			}
 		}
+	}
+	if c.r.ContentLength == 0 && !c.r.ProtoAtLeast(1, 1) { // the server hides its chunks, so they look like this
+		return badRequest.with("HTTP/1.0 has no chunks: state a Content-Length above 0, or use HTTP/1.1")
 	}
 	return nil
 }

@@ -47,8 +47,9 @@ type call struct {
 	held       int64        // taken from the server's bytes
 	pace       budget.Pace
 	bodyRead   bool
-	awaited    time.Duration // for copies or an edit, which says nothing of this member's speed
-	endless    bool          // it is a watch, which no token lets run past its expiry
+	awaited    time.Duration           // for copies or an edit, which says nothing of this member's speed
+	files      map[string]*pendingFile // that its write is to save, by their stored keys
+	endless    bool                    // it is a watch, which no token lets run past its expiry
 
 	// These are here to be used again, so that a usual call makes no garbage.
 	answer  answer

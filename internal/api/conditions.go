@@ -106,7 +106,7 @@ func (c writeCall) awaitCopies(last causal.Dot, wanted int) (status int) {
 	}
 	began, copies := time.Now(), 1 // an edge vouches only for its own disk
 	if c.node != nil {
-		copies = c.node.AwaitCopies(ctx, last, wanted)
+		copies = c.fileCopies(ctx, wanted, c.node.AwaitCopies(ctx, last, wanted))
 	}
 	c.awaited = time.Since(began)
 	if c.w.Header().Set(copiesHeader, strconv.Itoa(copies)); copies < wanted {

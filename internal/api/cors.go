@@ -16,13 +16,13 @@ func allowOrigins(h Handler, origins []string) Handler {
 		return h
 	}
 	var methods []string
-	headers := []string{"Authorization", "Content-Type", "Last-Event-ID", idempotencyHeader, firstAttemptHeader, sessionHeader}
+	headers := []string{"Authorization", "Content-Type", "Last-Event-ID", "Range", idempotencyHeader, firstAttemptHeader, sessionHeader}
 	for _, rt := range routes {
 		methods, headers = append(methods, rt.method), append(headers, rt.headers...)
 	}
 	return crossOrigin{h, cors.New(cors.Options{
 		AllowedOrigins: origins, AllowedMethods: methods, AllowedHeaders: headers, MaxAge: preflightSeconds,
-		ExposedHeaders: []string{sessionHeader, behindHeader, copiesHeader, "ETag", "Retry-After"},
+		ExposedHeaders: append([]string{sessionHeader, behindHeader, copiesHeader, "ETag", "Retry-After"}, fileHeaders...),
 	})}
 }
 

@@ -17,11 +17,13 @@ type declarable struct {
 	bytesMax int // of a PUT's body
 	// check returns the JSON object to store for a PUT's body, or a refusal. The body has no "name".
 	check func(c *call, body []byte) ([]byte, error)
+	// checkDelete, unless it is nil, may refuse a DELETE.
+	checkDelete func(c adminCall) error
 	// settle returns the JSON object that is in force, given an entry's concurrent versions.
 	settle func(declared.Entry) []byte
 }
 
-var declarables = []declarable{roleDeclarations, issuerDeclarations, schemaDeclarations}
+var declarables = []declarable{roleDeclarations, issuerDeclarations, schemaDeclarations, keeperDeclarations}
 
 func (d declarable) listPath() string { return "/v1/" + string(d.kind) }
 
@@ -113,6 +115,11 @@ func (d declarable) put(c adminCall) error {
 }
 
 func (d declarable) delete(c adminCall) error {
+	if d.checkDelete != nil {
+		if err := d.checkDelete(c); err != nil {
+			return err
+		}
+	}
 	if err := d.change(c, nil); err != nil {
 		return err
 	}

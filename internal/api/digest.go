@@ -35,7 +35,11 @@ func (c *call) digest() error {
 	q := c.query()
 	d := digest{until: q.key("until"), limit: q.limit(digestLimitDefault, digestLimitMax), pace: &c.pace, hash: sha256.New()}
 	page := replica.Page{Next: q.key("after")}
-	c.space = q.space()
+	if c.space = q.space(); q.flag("files") && c.space == documents {
+		q.fail(badRequest.with("ask for docs or for files, not both"))
+	} else if q.flag("files") {
+		c.space = fileRecords
+	}
 	prefix, within, outside := c.narrow("")
 	at, err := c.session()
 	if err = cmp.Or(q.err, outside, err); err != nil {

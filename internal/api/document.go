@@ -1,14 +1,12 @@
 package api
 
 import (
-	"strings"
-
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/system/required"
 )
 
-// A space is what a client's key is stored under: nothing for a value, and a prefix for a document.
+// A space is what a client's key is stored under: nothing for a value, and a prefix for a document or a file.
 type space string
 
 const (
@@ -18,8 +16,8 @@ const (
 
 func (s space) stored(key string) string { return string(s) + key }
 
-// clientKey undoes stored, for either space.
-func clientKey(stored string) string { return strings.TrimPrefix(stored, document.Prefix) }
+// clientKey undoes stored, for any space.
+func clientKey(stored string) string { return replica.ClientKey(stored) }
 
 // space returns the one that the docs parameter chooses.
 func (q *query) space() space {

@@ -43,6 +43,12 @@ func documentedPath(path string) string {
 		return keyPath + "{key}"
 	case strings.HasPrefix(path, docPath):
 		return docPath + "{key}"
+	case strings.HasPrefix(path, filePath):
+		return filePath + "{key}"
+	case strings.HasPrefix(path, heldPath):
+		return heldPath + "{key}"
+	case strings.HasPrefix(path, uploadPath):
+		return uploadPath + "{name}"
 	case strings.HasPrefix(path, memberPath):
 		return memberPath + "{name}"
 	case strings.HasPrefix(path, blockPath):

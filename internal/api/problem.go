@@ -17,6 +17,10 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/files"
+	"depotledger.example/depot/internal/files/fileref"
+	"depotledger.example/depot/internal/files/keepers"
+	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/history"
 	"depotledger.example/depot/internal/node"
@@ -50,6 +54,10 @@ const (
 	tooManySiblings     code = "too_many_siblings"
 	notACounter         code = "not_a_counter"
 	notComparable       code = "not_comparable"
+	noKeepers           code = "no_keepers"
+	uploadMismatch      code = "upload_mismatch"
+	badRange            code = "bad_range"
+	fileUnavailable     code = "file_unavailable"
 	sessionLost         code = "session_lost"
 	upgradeRequired     code = "upgrade_required"
 	positionGone        code = "position_gone"
@@ -81,17 +89,22 @@ var problems = []struct {
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
 	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, schema.ErrBad, issuer.ErrBad, node.ErrRemoveSelf, node.ErrExcusesMajority, selector.ErrBad, index.ErrBadDeclaration,
-		archive.ErrBadDeclaration, declared.ErrBadName}},
+		archive.ErrBadDeclaration, declared.ErrBadName,
+		keepers.ErrBad, fileref.ErrBadID, fileref.ErrBadType}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
 	{noIndex, 400, []error{index.ErrNoIndex}},
 	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere, issuer.ErrRefused}},
 	{forbidden, 403, []error{document.ErrEmptied}},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
-	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared}},
+	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared,
+		files.ErrNoSuchFile, shelf.ErrNoUpload, shelf.ErrAbsent}},
 	{notArchived, 404, []error{history.ErrNotArchived}},
 	{methodNotAllowed, 405, nil},
-	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany}},
+	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany,
+		files.ErrLive}},
+	{noKeepers, 409, []error{files.ErrNoKeepers}},
+	{uploadMismatch, 409, []error{shelf.ErrMisfit, shelf.ErrOtherBytes}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},
 	{notACounter, 409, []error{document.ErrNotACounter}},
 	{notComparable, 409, []error{document.ErrNotComparable}},
@@ -101,8 +114,9 @@ var problems = []struct {
 	{historyGone, 410, []error{history.ErrTooEarly}},
 	{preconditionFailed, 412, []error{replica.ErrPreconditionFailed}},
 	{tooLarge, 413, []error{document.ErrTooLarge, replica.ErrTooManyBytes, selector.ErrTooLarge,
-		history.ErrTooLarge, schema.ErrTooCostly}},
+		history.ErrTooLarge, schema.ErrTooCostly, fileref.ErrTooLarge}},
 	{unsupportedEncoding, 415, nil},
+	{badRange, 416, nil},
 	{notHeld, 421, []error{edge.ErrNotHeld}},
 	{memberOnly, 421, nil},
 	{idempotencyMismatch, 422, []error{replica.ErrIdempotencyMismatch}},
@@ -114,10 +128,11 @@ var problems = []struct {
 	{syncing, 503, []error{node.ErrSyncing, node.ErrPolicyBehind, edge.ErrFilling}},
 	{archiveUnreachable, 503, nil},
 	{indexBuilding, 503, []error{index.ErrBuilding}},
-	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed}},
+	{overloaded, 503, []error{replica.ErrOverloaded, replica.ErrClosed, shelf.ErrUploadBusy}},
+	{fileUnavailable, 503, []error{files.ErrUnavailable}},
 	{damaged, 503, []error{replica.ErrDamaged}},
-	{diskFull, 503, []error{replica.ErrDiskFull}},
-	{diskFailed, 503, []error{replica.ErrDiskFailed}},
+	{diskFull, 503, []error{replica.ErrDiskFull, shelf.ErrNoRoom}},
+	{diskFailed, 503, []error{replica.ErrDiskFailed, shelf.ErrDisk}},
 	{undecodable, 500, []error{envelope.ErrUndecodable}},
 	{internalError, 500, nil},
 }
@@ -189,7 +204,7 @@ const diskErrorsEvery = 10 * time.Minute
 // explain turns any error into a problem. One that the table does not know
 // gives no assurance that a write was not made, so it is never a 4xx or a 503.
 func (c *call) explain(err error) problem {
-	if errors.Is(err, replica.ErrDiskFailed) { // a read that fails raises no condition
+	if errors.Is(err, replica.ErrDiskFailed) || errors.Is(err, shelf.ErrDisk) { // a read that fails raises no condition
 		c.diskErrors.Do(func() { c.logFailure(err) })
 	}
 	p, known := problemOf(err)

@@ -40,7 +40,11 @@ func TestAnEncodedBodyIsRefused(t *testing.T) {
 }
 
 func TestEveryPathThatTakesGETTakesHEAD(t *testing.T) {
-	d := running(t)
+	d := keeping(t)
+	d.do("PUT", "/v1/keepers/k", `{"members": ["a"]}`).is(200)
+	d.do("PUT", uploadPath+"k", "v").is(200)
+	d.putFile("k", "v")
+	queries := map[string]string{"/v1/held-files": "?state=kept", heldPath: "?id=" + d.describeFile("k")[0].ID}
 	d.declare("k", `{"fields": ["/a"]}`)
 	d.do("PUT", "/v1/roles/k", `{"grants": []}`).is(200)
 	d.do("PUT", "/v1/issuers/k", `{"issuer": "i", "audience": "a"}`).is(200)
@@ -54,7 +58,7 @@ func TestEveryPathThatTakesGETTakesHEAD(t *testing.T) {
 			if strings.HasSuffix(path, "/") {
 				path += "k"
 			}
-			d.do("HEAD", path, "").is(200) // on one connection, which a stream that went on would block
+			d.do("HEAD", path+queries[rt.path], "").is(200) // on one connection, which a stream that went on would block
 		}
 	}
 	d.do("HEAD", keyPath+"absent", "").is(404)

@@ -3,6 +3,7 @@ package api
 import (
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,11 +42,14 @@ const (
 	keyParameter = "key"
 )
 
+// keyedPaths are followed by a key.
+var keyedPaths = []string{keyPath, docPath, filePath, heldPath}
+
 var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHeader}
 
 var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "contexts", "keys_only", "reverse"}
 
-var routes = append([]route{
+var routes = slices.Concat([]route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get,
 		query: terms{"limit", atParameter}},
 	{method: "PUT", path: keyPath, right: token.Edit, name: "put", handle: writing(writeCall.put), headers: writeTerms},
@@ -58,7 +62,7 @@ var routes = append([]route{
 	{method: "POST", path: readPath, right: token.Read, name: "read", handle: paged((*call).getMany)},
 	{method: "POST", path: "/v1/batch", right: token.Edit, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
 	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: paged((*call).scan), query: scanTerms},
-	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs"}},
+	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs", "files"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
 	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit", "wait", "include"}},
 	{method: "GET", path: historyPath, right: token.Read, name: "history", handle: paged((*call).history),
@@ -98,7 +102,7 @@ var routes = append([]route{
 	{method: "GET", path: "/readyz", handle: (*call).readyz},
 	{method: "GET", path: "/metrics", handle: (*call).scrape},
 	{method: "GET", path: "/openapi.json", handle: (*call).openAPI},
-}, declarationRoutes()...)
+}, declarationRoutes(), fileRoutes())
 
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {
@@ -218,7 +222,7 @@ func (c *call) match(path string) (*route, error) {
 			path, c.subject = path[:len(path)-len(subject)], strings.Clone(subject) // a cache that keeps the key must not keep the whole request line
 		}
 	}
-	if named := strings.TrimSuffix(path, "/") + "/"; c.parameters.Has(keyParameter) && (named == keyPath || named == docPath) {
+	if named := strings.TrimSuffix(path, "/") + "/"; c.parameters.Has(keyParameter) && slices.Contains(keyedPaths, named) {
 		if c.subject != "" || len(c.parameters[keyParameter]) > 1 {
 			return nil, badRequest.with("name the key once: in the path, or in the parameter %s", keyParameter)
 		}

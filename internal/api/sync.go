@@ -26,7 +26,7 @@ var syncType = []string{wire.ContentType}
 // readSync reads a binary request of the edge protocol, and holds room for so many times its size.
 func readSync[T any](c *call, copies int, parse func([]byte) (T, error)) (request T, err error) {
 	// As for any client, that waits until a member which has just started has asked its peers about its disk.
-	if err := cmp.Or(c.checkEncoding(), c.node.CheckSession(engine.Session{})); err != nil {
+	if err := cmp.Or(c.checkFraming(), c.node.CheckSession(engine.Session{})); err != nil {
 		return request, err
 	}
 	admission.AllowSlowLine(c.r)

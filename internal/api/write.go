@@ -55,6 +55,11 @@ func (c writeCall) newOp(in space, key, context string, cond condition, deletes 
 	if err := c.checkKey(key, rightToWrite(deletes)); err != nil {
 		return op, err
 	}
+	if in == fileRecords { // even a delete, since release 3.0 would show its key in the feed
+		if err := c.node.Replica().Format().Require("a write of a file"); err != nil {
+			return op, err
+		}
+	}
 	if op.If, err = c.precondition(key, cond); err != nil {
 		return op, err
 	}
@@ -101,7 +106,11 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 	if request.IdempotencyKey != "" {
 		request.Fingerprint = fingerprint(request)
 	}
-	if results, err = c.save(after, request); err != nil {
+	save := c.save
+	if c.files != nil {
+		save = c.saveWithFiles
+	}
+	if results, err = save(after, request); err != nil {
 		return nil, 0, err
 	}
 	if err := c.holdResults(results); err != nil || copies == 0 {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -16,6 +17,8 @@ import (
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/datadir/migrate"
+	"depotledger.example/depot/internal/files"
+	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
@@ -24,7 +27,8 @@ import (
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
-// A backup is the store's files between empty entries, and at level 4 any retired dictionary that its values may name.
+// A backup is the store's files between empty entries, and at level 4 any retired dictionary that its values may name,
+// and the bytes of the files that have yet to reach their keepers.
 const (
 	// backupOf is the folder of the first entry, whose name is the cluster's.
 	backupOf = "cluster/"
@@ -43,7 +47,7 @@ var errNoBackup = errors.New("it is cut short, or is not a backup")
 
 // Backup writes a tar archive of the replica's records as they are at one moment. It checks every
 // byte that it copies, and fails with replica.ErrDamaged unless the archive can be restored.
-func (f *Folder) Backup(ctx context.Context, r *replica.Replica, w io.Writer) (err error) {
+func (f *Folder) Backup(ctx context.Context, r *replica.Replica, site *files.Site, w io.Writer) (err error) {
 	name := "backup-" + rand.Text()
 	if err := r.Transfers().TakeSnapshot(ctx, name); err != nil {
 		return err
@@ -79,6 +83,16 @@ func (f *Folder) Backup(ctx context.Context, r *replica.Replica, w io.Writer) (e
 			return err
 		}
 	}
+	err = site.ExportUnsent(ctx, func(name string, size int64, stored io.Reader) error {
+		err := archive.WriteHeader(&tar.Header{Name: path.Join(shelf.Dir, name), Size: size, Mode: 0o600})
+		if err == nil {
+			_, err = io.Copy(archive, stored)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	if err := archive.WriteHeader(&tar.Header{Name: backupEnd, Mode: 0o600}); err != nil {
 		return err
 	}
@@ -107,7 +121,8 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	if err != nil {
 		return err
 	} else if slices.Contains(names, replica.StoreDir) && !restoreWasCutShort(files, dataDir) || slices.Contains(names, replica.LogDir) || migrate.Unfinished(names) {
-		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first", dataDir)
+		return fmt.Errorf("%s already holds a replica, which may have edits that no other does; move it away first, "+
+			"to a name beside it such as data.old, from which any files' bytes are then taken over", dataDir)
 	} else if found < format.Previous && slices.Contains(names, migrate.OldDir) {
 		return fmt.Errorf("%s is left from an earlier migration; move it away first", files.PathJoin(dataDir, migrate.OldDir))
 	}
@@ -121,6 +136,9 @@ func Restore(files vfs.FS, dataDir string, id *identity.Identity, backup io.Read
 	}
 	if err := format.Mark(files, dataDir, max(found, format.Previous)); err != nil {
 		return err
+	}
+	if from, err := takeOverFiles(files, dataDir, id); err != nil {
+		return fmt.Errorf("take over the files of %s: %w", from, err)
 	}
 	// Until the end, a start would find only an empty disk.
 	file := nodestate.New(files, dataDir, nodestate.State{Stale: nodestate.Empty, Refill: true, Clear: replicaFolders(true)})
@@ -203,6 +221,9 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 	if err := disk.MakeDir(files, dir); err != nil {
 		return err
 	}
+	shelves := sync.OnceValue(func() *shelf.Store {
+		return shelf.Open(shelf.Options{FS: files, Dir: files.PathDir(dir), Room: func() int64 { return math.MaxInt64 }})
+	})
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
@@ -214,6 +235,11 @@ func unpack(files vfs.FS, dir string, archive *tar.Reader) error {
 		if folder == replica.DictionariesDir+"/" {
 			if err := unpackDictionary(files, files.PathJoin(files.PathDir(dir), replica.DictionariesDir), name, archive); err != nil {
 				return err
+			}
+			continue
+		} else if folder == shelf.Dir+"/" {
+			if err := shelves().Import(archive); err != nil {
+				return fmt.Errorf("file %q: %w", name, err)
 			}
 			continue
 		} else if folder != replica.StoreDir+"/" || header.Typeflag != tar.TypeReg || name == "" || name[0] == '.' {

@@ -127,6 +127,7 @@ func (f *Folder) inspect() (err error) {
 	if err := f.checkServed(); err != nil {
 		return err
 	}
+	f.takeOverFiles()
 	f.nodeState.Change(func(s *nodestate.State) { s.Begin(f.opts.WallClock()) })
 	if err := f.saveNodeStateAtStart(); err != nil {
 		return err

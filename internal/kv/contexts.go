@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/roster"
 )
@@ -20,7 +18,7 @@ var ErrRevoked = errors.New("the context is from before a salvage, and may name 
 func checkRevoked(members *roster.Roster, ops []Op) error {
 	for _, op := range ops {
 		if !op.implied && members.Revokes(op.Context) {
-			return fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), ErrRevoked)
+			return fmt.Errorf("%q: %w", ClientKey(op.Key), ErrRevoked)
 		}
 	}
 	return nil
@@ -31,7 +29,7 @@ func (db *DB) checkMarks(ops []Op) error {
 	var marks engine.MarkCheck
 	for _, op := range ops {
 		if err := marks.Check(db.eng, op.Key, op.Context); err != nil {
-			return cmp.Or(checkRevoked(db.members.Roster(), ops), fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), err))
+			return cmp.Or(checkRevoked(db.members.Roster(), ops), fmt.Errorf("%q: %w", ClientKey(op.Key), err))
 		}
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"strings"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
@@ -62,7 +61,7 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 		} else if p.refusal == nil && p.origin != b.First.Origin {
 			return nil, errRecordChanged
 		} else if err := errors.Join(p.refusal, cost.add(p.cost.bytes)); err != nil {
-			return nil, fmt.Errorf("%q: %w", strings.TrimPrefix(op.Key, document.Prefix), err)
+			return nil, fmt.Errorf("%q: %w", ClientKey(op.Key), err)
 		}
 		p.edit.Key, p.edit.Value = op.Key, b.Edits[i].Value
 		p.edit.Contested = p.edit.Contested || req.Behind

@@ -98,14 +98,19 @@ func (i Item) All() iter.Seq2[causal.Version, error] {
 }
 
 // First returns the item with the context of only its first n siblings.
-func (i Item) First(n int) Item {
+func (i Item) First(n int) Item { return i.showing(0, n) }
+
+// Only returns the item with the context of only its nth sibling, counted from zero.
+func (i Item) Only(n int) Item { return i.showing(min(n, i.Values()), n+1) }
+
+// showing returns the item with the context of only its siblings from first up to end.
+func (i Item) showing(first, end int) Item {
 	var reading causal.Reading
 	values := 0
 	for v := range i.shown.All() {
 		if v.Tombstone {
 			reading.Show(v)
-		} else if values < n {
-			values++
+		} else if values++; values > first && values <= end {
 			reading.Show(v)
 		} else {
 			reading.LeaveOut(v)
@@ -122,7 +127,7 @@ func (i Item) First(n int) Item {
 		}
 		i.Context.Provenance = issued.Provenance
 		if i.Partial {
-			i.Context = i.Context.Showing(i.shown.Siblings()[:values])
+			i.Context = i.Context.Showing(i.shown.Siblings()[first:min(end, values)])
 		}
 	}
 	if i.frontier == detachedFrontier {

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
@@ -23,15 +25,20 @@ const pageBytesMax, PageRecordsMax = 4 << 20, 50_000
 const sampleItems = 256
 
 // FirstKey returns the least that a client's key with a prefix can be. Those of
-// the roster and of documents start with a control character, and those of values do not.
+// the roster, of documents and of files start with a control character, and those of values do not.
 func FirstKey(prefix string) string {
-	if document.IsKey(prefix) {
+	if document.IsKey(prefix) || fileref.IsKey(prefix) {
 		return prefix
 	}
 	return max(prefix, " ")
 }
 
-// A Query chooses the keys of a scan. They are documents if Prefix is a document's key, or else values.
+// ClientKey returns a stored key as clients know it, whether it is a value's, a document's or a file's.
+func ClientKey(stored string) string {
+	return strings.TrimPrefix(strings.TrimPrefix(stored, document.Prefix), fileref.Prefix)
+}
+
+// A Query chooses the keys of a scan. They are documents or files if Prefix is such a key, or else values.
 type Query struct {
 	Prefix, After string
 	Until         string // the last key that may be chosen; empty for no bound

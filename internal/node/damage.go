@@ -23,7 +23,7 @@ type upkeep struct {
 func (n *Node) startUpkeep(current *incarnation) {
 	u, o := &current.upkeep, n.opts
 	u.scrubber = scrub.New(scrub.Options{
-		Replica: current.replica, Indexes: current.indexes, NodeState: n.folder.State(),
+		Replica: current.replica, Indexes: current.indexes, Files: current.files, NodeState: n.folder.State(),
 		Interval: o.ScrubInterval, Budget: &n.budget, Logger: o.Logger,
 	})
 	volume := current.replica.Volume()
@@ -55,7 +55,8 @@ type DamageStatus struct {
 func (n *Node) damageStatus(current *incarnation) DamageStatus {
 	d := current.replica.Damage()
 	return DamageStatus{
-		Found: d.Found() + current.replica.Log().DamageFound() + current.upkeep.scrubber.Found(), Ranges: len(d.Ranges()),
+		Found:         d.Found() + current.replica.Log().DamageFound() + current.upkeep.scrubber.Found() + current.files.DamageFound(),
+		Ranges:        len(d.Ranges()),
 		RepairedParts: n.repairs.Parts.Load(), RepairBytes: n.repairs.Bytes.Load(),
 	}
 }

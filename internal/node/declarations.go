@@ -40,6 +40,9 @@ func (n *Node) Declare(ctx context.Context, after replica.Session, change declar
 		return replica.Session{}, ErrRemoved
 	}
 	r, err := admitRead(n, after)
+	if err == nil && change.Kind == declared.Keepers {
+		err = r.Format().Require("declaring keepers")
+	}
 	if err != nil {
 		return replica.Session{}, err
 	}

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
@@ -28,6 +29,7 @@ type incarnation struct {
 	indexes  *index.Set
 	archives *archive.Service
 	parent   *parent.Parent
+	files    *files.Site
 	recovery *datadir.Recovery
 	upkeep   upkeep
 	trainer  *replica.Trainer // while this member is the one to train dictionaries
@@ -43,6 +45,9 @@ var errListen = errors.New("listen for peers (--peer-listen says where)")
 func (n *Node) open(acceptStale bool) error {
 	opts, custody := n.replicaOptions(), new(archive.Custody)
 	opts.KeepsOwn = custody.Keeps
+	if n.folder.State().Get().Stale != "" { // first, since an operator's word ends that at once
+		files.NoteRestore(n.shelves)
+	}
 	opened, err := n.folder.OpenReplica(opts, acceptStale)
 	if err != nil {
 		return err
@@ -71,9 +76,11 @@ func (n *Node) open(acceptStale bool) error {
 	}, ln)
 	current.indexes = index.Open(r.Engine, r.KV(), n.opts.Logger)
 	current.archives = archive.Start(archiveHost{current.gossip, n, current}, r, custody, n.opts.Logger)
+	current.files = n.newFiles(current)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
 	current.parent.Start()
+	current.files.Start()
 	return nil
 }
 
@@ -128,6 +135,7 @@ func (in *incarnation) close() error {
 	in.parent.Close()
 	in.archives.Close()
 	in.upkeep.close()
+	in.files.Close()
 	in.indexes.Close()
 	in.gossip.NoteLevel()
 	in.gossip.Close()

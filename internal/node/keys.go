@@ -149,5 +149,5 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return n.folder.Backup(ctx, r, w)
+	return n.folder.Backup(ctx, r, n.Files(), w)
 }

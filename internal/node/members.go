@@ -244,7 +244,7 @@ func drain(ctx context.Context, n *Node, current *incarnation) {
 	if err == nil && current.stopped.Counter == 0 {
 		err = sayStopped(ctx, current, self, members.Attempt(self))
 	}
-	if err == nil && knownToHalf(current) && current.archives.HasReceiptFor(current.stopped) {
+	if err == nil && knownToHalf(current) && current.archives.HasReceiptFor(current.stopped) && current.files.HandedOver() {
 		edits := current.replica.Clock() // it may hold the only copy of anyone's
 		err = current.replica.Membership().Declare(ctx, roster.Fact{
 			Drained: self, Attempt: members.Attempt(self), Edits: edits.Append(nil), Successors: members.ChooseSuccessors(self, unexpiredPeers(current)),

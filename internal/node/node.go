@@ -15,6 +15,7 @@ import (
 
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/datadir"
+	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/peercall"
 	"depotledger.example/depot/internal/repair"
@@ -51,6 +52,8 @@ type Node struct {
 	salvaging atomic.Bool
 	written   atomic.Uint64
 	repairs   repair.Counters
+	shelves   *shelf.Store
+	volume    atomic.Pointer[disk.Volume] // of the latest incarnation, even before that is the node's
 	// exporting says that it was removed before its start, and the operator has accepted that.
 	exporting atomic.Bool
 
@@ -103,7 +106,9 @@ func Start(opts Options) (*Node, error) {
 func (n *Node) start(ctx context.Context) (err error) {
 	if n.folder, err = datadir.Open(ctx, n.opts.folder()); err != nil {
 		return err
-	} else if err := n.open(n.opts.AcceptStaleData); err != nil {
+	}
+	n.shelves = n.openShelves()
+	if err := n.open(n.opts.AcceptStaleData); err != nil {
 		return errors.Join(err, n.folder.Unlock())
 	}
 	n.exporting.Store(n.opts.AcceptStaleData && n.removed()) // the incarnation's workers are running already

@@ -26,6 +26,7 @@ const (
 	DefaultLogLimit       = 8 << 30
 	DefaultMemory         = 1 << 30
 	DefaultMaxSiblings    = 1024
+	DefaultFileCache      = 1 << 30
 )
 
 // DefaultRepairRate is about 1 Gbit/s, so that the line or the core is the limit. See journal/copy-at-line-speed.md.
@@ -49,6 +50,9 @@ type Options struct {
 	budget.Machine
 	KeepChanges time.Duration // how long the feed keeps stable edits
 	MaxSiblings int
+	// PinFiles are the prefixes whose files are fetched ahead of need. FileCache bounds the bytes of other files that are fetched.
+	PinFiles  []string
+	FileCache int64
 	// SampleBytes of values are gathered to train a dictionary. Zero means envelope.SampleBytes.
 	SampleBytes int
 	// RetireAfter is how many of this member's origins must have ended before they are retired. Zero is the default.

@@ -63,7 +63,11 @@ func (n *Node) Salvage(ctx context.Context, req SalvageRequest, observer salvage
 		}
 		opts.Forked = append(opts.Forked, m.ID)
 	}
-	return n.folder.Salvage(ctx, req.Folders, n.roster(), opts)
+	report, err := n.folder.Salvage(ctx, req.Folders, n.roster(), opts)
+	if err == nil && !req.DryRun {
+		err = n.adoptFiles(ctx, req.Folders)
+	}
+	return report, err
 }
 
 // dropDoubles runs salvage.DropDoubles in each round, until ctx ends.

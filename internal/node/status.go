@@ -72,6 +72,11 @@ type Status struct {
 	Indexes    []index.Status `json:"indexes"`
 	IndexEdits index.Edits    `json:"-"` // only the metrics have it
 
+	UnsentFiles       int64  `json:"unsent_files"`
+	FilesShort        int64  `json:"files_short"`
+	FileBytesSent     uint64 `json:"file_bytes_sent"`
+	FileBytesReceived uint64 `json:"file_bytes_received"`
+
 	FullResyncs uint64               `json:"full_resyncs"`
 	Forks       int                  `json:"forks"` // found here, one for each peer that holds another branch
 	Repair      Repair               `json:"repair"`
@@ -116,6 +121,7 @@ func (n *Node) Status() Status {
 	facts := n.facts(current, view)
 	flushed, unflushed := r.StoreBytes()
 	usage, _ := n.opts.FS.GetDiskUsage(n.opts.Dir)
+	files := current.files.Status()
 	return Status{
 		Name: n.Self().Name, State: state, Version: n.opts.Version, Format: n.formatStatus(view), UptimeSeconds: time.Since(n.started).Seconds(),
 		Members: len(n.roster().Members()), Neighbours: view.Links,
@@ -137,6 +143,8 @@ func (n *Node) Status() Status {
 		SiblingLimits: SiblingLimits{n.opts.MaxSiblings, replica.SiblingBytesMax(n.opts.Memory)},
 
 		Indexes: current.indexes.Statuses(), IndexEdits: current.indexes.Edits(),
+
+		UnsentFiles: files.Unsent.Count, FilesShort: files.Short.Count, FileBytesSent: files.Sent, FileBytesReceived: files.Received,
 
 		FullResyncs: c.FullResyncs.Load(), Forks: int(c.Forks.Load()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),
@@ -216,7 +224,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 		Holding: []string{}, Expired: []string{}, OtherProtocol: n.stragglers(view), TooOld: tooOld(view.Peers),
 	}
 	f.Owes = !f.Forced && !current.gossip.HandedOver()
-	f.Wary = view.Wary
+	f.Wary, f.Files = view.Wary, fileFacts(current.files.Status())
 	_, f.ClockWrong = current.gossip.Now()
 	f.DamagedRanges, f.SetAside = len(n.Damaged()), n.folder.QuarantinedStores()
 	f.NoGoodCopy, f.RetirementsLost = current.upkeep.repairer.Stuck(), current.replica.Origins().Lost()

@@ -92,6 +92,7 @@ var (
 	ErrIdempotencyMismatch = kv.ErrIdempotencyMismatch
 	ErrOtherSender         = kv.ErrOtherSender
 	SiblingBytesMax        = kv.SiblingBytesMax
+	ClientKey              = kv.ClientKey
 	ErrPositionGone        = feed.ErrPositionGone
 	ErrNoRoom              = transfer.ErrNoRoom
 	DictionaryKey          = dictionary.Key

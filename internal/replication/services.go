@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -60,7 +61,15 @@ func (g *Gossip) callService(ctx context.Context, request serviceRequest) (peerc
 	}
 	conn.BearStalls()
 	stopPings := wire.KeepOpen(ctx, conn, g.Round)
-	c := &serviceConn{conn, request.to, sync.OnceFunc(func() { hangUp(); stopPings(); release(); end() })}
+	var closed atomic.Bool // and no sync.Once: a simulation's clock stops while a second Close waits in that
+	c := &serviceConn{conn, request.to, func() {
+		if !closed.Swap(true) {
+			hangUp()
+			stopPings()
+			release()
+			end()
+		}
+	}}
 	if _, err := c.receive(wire.KindProceed, 0); err != nil {
 		c.Close()
 		return nil, err

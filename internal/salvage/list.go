@@ -3,10 +3,11 @@ package salvage
 import (
 	"bytes"
 	"slices"
-	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/files/fileref"
+	"depotledger.example/depot/internal/kv"
 )
 
 // A Line of the list is a value that a folder has of a key in doubt, or some fields of its document.
@@ -38,6 +39,9 @@ const (
 	whyConverted   = "release 1.x may have folded or lost some of it since this folder was in use"
 )
 
+// noteFile is for a file's record.
+const noteFile = "it is a file: depot file held deleted lists any bytes that the folders had, and depot file restore saves them"
+
 // noteSpared is for a key that is entered, all but the removal of a suspect version.
 const noteSpared = "the folders may have replaced or deleted a value that the cluster still shows: check the key by hand"
 
@@ -51,7 +55,7 @@ func (k *record) sparesSuspect(mine *held) bool {
 
 // line returns one of the key's that has no value.
 func (k *record) line(note string) Line {
-	return Line{Key: strings.TrimPrefix(k.key, document.Prefix), Document: document.IsKey(k.key), Note: note}
+	return Line{Key: kv.ClientKey(k.key), Document: document.IsKey(k.key), Note: note}
 }
 
 // doubt returns why the key can only be listed, or "" if the folders' edits of it can be entered.
@@ -166,6 +170,9 @@ func (k *record) overSuspect(count causal.Count, mine *held) bool {
 // list gives the observer each folder's values that the replica may lack. It leaves out those that are known to have
 // been replaced.
 func (k *record) list(mine *held, why string) error {
+	if fileref.IsKey(k.key) { // whose record no import can write
+		return k.Observer.List(k.line(why + "; " + noteFile))
+	}
 	listed := false
 	line := k.line("")
 	unlisted, err := k.unlisted(mine)

@@ -75,6 +75,20 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return Nudge(nil).Await(ctx, d)
 }
 
+// Came waits for the nudge, for up to d or until ctx ends, and reports whether it came.
+func (n Nudge) Came(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return false
+	}
+	select {
+	case <-n:
+		return true
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return false
+}
+
 // Await is Sleep, which the nudge cuts short.
 func (n Nudge) Await(ctx context.Context, d time.Duration) bool {
 	if d <= 0 {

@@ -32,6 +32,7 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 	repair(out, status)
 	damage(out, status)
 	indexes(out, status)
+	files(out, status)
 	members(out, s.Members())
 	edges(out, s.Edges())
 }
@@ -115,6 +116,13 @@ func damage(out sink, s node.Status) {
 	counter(out, "damage_repair_bytes_total", "Bytes received to repair damaged ranges.", s.Damage.RepairBytes)
 	gauge(out, "scrub_age_seconds", "The time since all that is stored was last read through.", s.Scrub.AgeSeconds)
 	counter(out, "scrub_read_bytes_total", "Bytes read by the scrubber.", s.Scrub.BytesRead)
+}
+
+func files(out sink, s node.Status) {
+	gauge(out, "unsent_files", "Files here whose keepers have yet to say that they have them.", s.UnsentFiles)
+	gauge(out, "files_short", "Files that this member is to hold, and lacks some of.", s.FilesShort)
+	counter(out, "file_bytes_sent_total", "Bytes of files sent to other members.", s.FileBytesSent)
+	counter(out, "file_bytes_received_total", "Bytes of files received from other members.", s.FileBytesReceived)
 }
 
 func indexes(out sink, s node.Status) {

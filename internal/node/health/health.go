@@ -98,6 +98,8 @@ type Facts struct {
 	FailingIndexes []string
 	IndexLag       time.Duration
 
+	Files Files
+
 	// Holding names the members that trimming waits for, the longest first.
 	Holding []string
 	// Resyncing names the expired members that are back. Whoever sends one its resync holds trimming until that ends.
@@ -118,7 +120,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, changesCutShort, archiving, noRoom, indexFailing, indexBehind, departing, owing, reopened, isolated, notListening, narrowLine, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, changesCutShort, archiving, noRoom, indexFailing, indexBehind, filesNoRoom, filesUnsent, filesShort, departing, owing, reopened, isolated, notListening, narrowLine, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/budget"
+	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication/nodestate"
 	"depotledger.example/depot/internal/signal"
@@ -47,8 +48,10 @@ type saved struct {
 
 // Options is what a Scrubber works with.
 type Options struct {
-	Replica   *replica.Replica
-	Indexes   *index.Set
+	Replica *replica.Replica
+	Indexes *index.Set
+	// Files has a slower routine of its own, so only a pass that was asked for reads them.
+	Files     *files.Site
 	NodeState *nodestate.File
 	Interval  time.Duration // between the end of one pass and the start of the next
 	Budget    *budget.Budget
@@ -189,8 +192,10 @@ func (s *Scrubber) scrubTheRest(ctx context.Context, rest func(ctx context.Conte
 		s.found.Add(1)
 	}
 	indexes, err := s.opts.Indexes.Scrub(ctx, rest)
-	s.found.Add(indexes)
-	return err
+	if s.found.Add(indexes); err != nil || !s.requested {
+		return err
+	}
+	return s.opts.Files.Scrub(ctx, rest)
 }
 
 // Found counts the damaged indexes and state files that it has found. The store and the log count their own damage.

@@ -25,6 +25,7 @@ const (
 	Blocks  Kind = "blocks"
 	// Archives may be declared only at level 4.
 	Archives Kind = "archives"
+	Keepers  Kind = "keepers"
 )
 
 // Grants reports whether a declaration of the kind allows something. The others only forbid, or keep something.

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/remaking"
@@ -243,7 +244,7 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 	b, _ := causal.ParseBatch(e.Batch) // it was parsed on its way in
 	var wanted []int
 	for i, edit := range b.Edits {
-		written := !roster.Reserved(edit.Key) && edit.Making != causal.Unmaking
+		written := !roster.Reserved(edit.Key) && !fileref.IsKey(edit.Key) && edit.Making != causal.Unmaking
 		if key := strings.TrimPrefix(edit.Key, document.Prefix); written && strings.HasPrefix(key, p.Prefix) && (p.Within == nil || p.Within.Has(key)) {
 			wanted = append(wanted, i)
 		}

@@ -14,6 +14,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/fanout"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
@@ -183,8 +184,8 @@ func (w *Watcher) follow(ctx context.Context) error {
 }
 
 func (w *Watcher) wants(key string) bool {
-	return strings.HasPrefix(key, w.prefix) && !roster.Reserved(key) && document.IsKey(key) == document.IsKey(w.prefix) &&
-		(w.within == nil || w.within.Has(key))
+	return strings.HasPrefix(key, w.prefix) && !roster.Reserved(key) && !fileref.IsKey(key) &&
+		document.IsKey(key) == document.IsKey(w.prefix) && (w.within == nil || w.within.Has(key))
 }
 
 // note is given the next edits under the prefix, in the order of the log, once all earlier changes have been returned.
