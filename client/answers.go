@@ -20,7 +20,7 @@ var apiCodes = strings.Fields(`
 	not_archived history_gone archive_unreachable
 	too_large unsupported_encoding not_held member_only idempotency_mismatch invalid context_required
 	outcome_unknown internal compare_required behind home_unreachable syncing index_building overloaded damaged
-	disk_full disk_failed undecodable upgrade_required`)
+	disk_full disk_failed undecodable upgrade_required no_keepers upload_mismatch bad_range file_unavailable`)
 
 // sessionless lists the resources under /v1 whose answers need have no session. Each answer has one of these fields.
 var sessionless = map[string][]string{
@@ -30,6 +30,7 @@ var sessionless = map[string][]string{
 	"excuse":      {"members"},
 	"indexes":     {"indexes", "fields"},
 	"issuers":     {"issuers", "issuer", "concurrent"},
+	"keepers":     {"keepers", "members"},
 	"members":     {"members", "address", "state"},
 	"revocations": {"ids", "id"},
 	"roles":       {"roles", "grants", "concurrent"},

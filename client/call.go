@@ -43,12 +43,15 @@ type call struct {
 	wait     time.Duration // that the replica is asked to, which counts against no limit
 	// copies, unless nil, receives the answer's Depot-Copies.
 	copies *int
+	// harmless says that the call changes no record, and that a repeat does no harm. stream, unless nil, is its body.
+	harmless bool
+	stream   io.Reader
 	// sendBy, unless nil, is when it becomes too late to repeat a write that may have been made.
 	sendBy *deadline
 }
 
 func (req call) writes() bool {
-	return req.method != http.MethodGet && req.path != readPath && req.path != queryPath && req.path != validatePath
+	return !req.harmless && req.method != http.MethodGet && req.path != readPath && req.path != queryPath && req.path != validatePath
 }
 
 // A deadline passes as soon as either clock says so. The monotonic one stands still
@@ -215,6 +218,8 @@ func (c *Client) send(ctx context.Context, req call) (*http.Response, error) {
 		if req.sendBy != nil { // only then, since net/http sends the head by itself unless it knows the body's type
 			r.Body = io.NopCloser(timelyBody{r.Body, req.sendBy})
 		}
+	} else if req.stream != nil {
+		r.Body, r.GetBody, r.ContentLength = io.NopCloser(req.stream), nil, -1
 	}
 	resp, err := c.opts.HTTPClient.Do(r)
 	if err != nil {

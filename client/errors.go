@@ -43,6 +43,10 @@ const (
 	ErrUndecodable         Code = "undecodable"
 	ErrNoIndex             Code = "no_index"
 	ErrIndexBuilding       Code = "index_building"
+	ErrNoKeepers           Code = "no_keepers" // none are declared for the file's key
+	ErrUploadMismatch      Code = "upload_mismatch"
+	ErrBadRange            Code = "bad_range"
+	ErrFileUnavailable     Code = "file_unavailable" // no member in reach has the bytes
 
 	// ErrOutcomeUnknown means that a write may or may not have been made. The
 	// client adds it too, when an attempt was sent and no answer came back.

@@ -72,6 +72,7 @@ type Op struct {
 	Context Context
 
 	ifMatch, ifNoneMatch string
+	file                 *fileOp // see [Upload.Op] and [DeleteFileOp]
 }
 
 // IfMatch returns op with the condition of [IfMatch]. If that is not met, the whole batch fails.
@@ -90,6 +91,7 @@ type jsonOp struct {
 	Op  string `json:"op"`
 	Key string `json:"key"`
 	JSONValue
+	*fileOp
 	Context     Context `json:"context,omitempty"`
 	IfMatch     string  `json:"if_match,omitempty"`
 	IfNoneMatch string  `json:"if_none_match,omitempty"`
@@ -97,7 +99,11 @@ type jsonOp struct {
 
 func (op Op) json() jsonOp {
 	j := jsonOp{Op: "delete", Key: op.Key, Context: op.Context, IfMatch: op.ifMatch, IfNoneMatch: op.ifNoneMatch}
-	switch {
+	switch j.fileOp = op.file; {
+	case op.file != nil && op.Delete:
+		j.Op = "delete_file"
+	case op.file != nil:
+		j.Op = "put_file"
 	case op.Doc && op.Delete:
 		j.Op = "delete_doc"
 	case op.Doc:

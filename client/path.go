@@ -11,7 +11,7 @@ import (
 // no dots to resolve, no case to fold and no escapes to decode.
 var plainKey = regexp.MustCompile(`^[a-z0-9_-]+(/[a-z0-9_-]+)*$`)
 
-// recordPath returns the path and query of a key in the space "kv" or "docs", with an optional further parameter.
+// recordPath returns the path and query of a key in a space such as "kv" or "docs", with an optional further parameter.
 // Any key that is not plain goes in the query, which proxies pass on as it is.
 func recordPath(space, key, parameter string) string {
 	path, separator := "/v1/"+space+"/"+key, "?"

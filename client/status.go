@@ -42,6 +42,12 @@ type Status struct {
 	Conflicts           int64   `json:"conflicts"`
 	ConflictsLagSeconds float64 `json:"conflicts_lag_seconds"`
 
+	// UnsentFiles have yet to reach their keepers. FilesShort counts those that this member is to hold, and lacks some of.
+	UnsentFiles       int64 `json:"unsent_files"`
+	FilesShort        int64 `json:"files_short"`
+	FileBytesSent     int64 `json:"file_bytes_sent"`
+	FileBytesReceived int64 `json:"file_bytes_received"`
+
 	SiblingLimits SiblingLimits `json:"sibling_limits"` // zero from release 1.0
 
 	LogBytes       int64 `json:"log_bytes"`

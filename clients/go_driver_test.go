@@ -51,6 +51,8 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 			RetryFor: time.Duration(q.RetrySeconds * float64(time.Second))})
 	case "declare", "undeclare", "validate", "block", "unblock":
 		return d.access(q)
+	case "keep_files", "put_file", "attach_file", "get_file", "stat_file", "delete_file", "scan_files":
+		return d.files(q)
 	case "set_session":
 		d.SetSession(q.After)
 	case "state":

@@ -247,6 +247,8 @@ type request struct {
 	Index      string          `json:"index,omitempty"`
 	Kind       string          `json:"kind,omitempty"` // of a declaration
 	Scan       bool            `json:"scan,omitempty"`
+	Times      int             `json:"times,omitempty"`
+	Part       filePart        `json:"part,omitzero"`
 	// Append is for an update: the element that it adds to each of these arrays.
 	Append map[string]json.RawMessage `json:"append,omitempty"`
 	// PauseSeconds stops the program for so long, when a patch first waits to try again.

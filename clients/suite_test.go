@@ -39,6 +39,7 @@ func TestEveryClientPassesTheSuite(t *testing.T) {
 				{"arrays", arrays}, {"large counts", largeCounts}, {"numbered fields", numberedFields}, {"partial reads", partialReads}, {"pauses", pauses},
 				{"missing operands", missingOperands}, {"updates beside a conflict", updatesBesideAConflict}, {"foreign answers", foreignAnswers},
 				{"watched sessions", watchedSessions}, {"renewals", renewals}, {"declarations", declarations},
+				{"files", files}, {"files on a bad line", filesOnABadLine},
 				{"retries", retries}, {"unseen repeats", unseenRepeats}, {"watches", watches}, {"refusals", refusals}, {"sessions", sessions},
 			} {
 				t.Run(story.name, func(t *testing.T) {

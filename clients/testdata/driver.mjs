@@ -19,7 +19,36 @@ function options(q) {
 const inTurn = (tokens) => async () => (tokens.length > 1 ? tokens.shift() : tokens[0]) || Promise.reject(new Error("the provider is out of reach"));
 const capital = (word) => word[0].toUpperCase() + word.slice(1);
 
+const fileOf = (q) => new Blob(Array(q.times ?? 1).fill(fromBase64(q.value)), { type: q.kind });
+
+const fileCalls = {
+  async keep_files(q) {
+    await client.putKeepers({ name: q.index, prefix: q.key, members: q.keys });
+    return { count: (await client.keepers()).length };
+  },
+  put_file: (q) => client.putFile(q.key, fileOf(q), q.context, options(q)),
+  async attach_file(q) {
+    let count;
+    const upload = await client.upload(fileOf(q).stream(), { progress: (bytes) => (count = bytes) });
+    await client.batch([{ op: "put_file", key: q.key, type: q.kind, ...upload }, { op: "put", key: q.key, value: "attached" }]);
+    return { count };
+  },
+  async get_file(q) {
+    const file = await client.getFile(q.key, q.part);
+    const sum = new Uint8Array(await crypto.subtle.digest("SHA-256", await file.bytes()));
+    return { etag: Array.from(sum, (byte) => byte.toString(16).padStart(2, "0")).join(""), kind: file.type, count: file.size, context: file.context };
+  },
+  stat_file: async (q) => ({ keys: (await client.statFile(q.key)).siblings.map((file) => file.id) }),
+  delete_file: (q) => client.deleteFile(q.key, q.context),
+  async scan_files(q) {
+    const keys = [];
+    for await (const item of client.scanFiles({ prefix: q.key, pageSize: 2 })) keys.push(item.key);
+    return { keys };
+  },
+};
+
 const calls = {
+  ...fileCalls,
   async declare({ kind, key: name, patch }) {
     await client[`put${capital(kind)}`]({ name, ...patch });
     return { doc: [await client[`get${capital(kind)}`](name), await client[`${kind}s`]()] };

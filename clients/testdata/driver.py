@@ -1,6 +1,8 @@
 """Makes the suite's calls through the Python client: one JSON request and one answer a line."""
 
 import base64
+import hashlib
+import io
 import json
 import sys
 import time
@@ -47,6 +49,27 @@ def in_turn(tokens):
     return ask
 
 
+def files(call, key, context, value, options, times=1, kind="", part={}, **q):
+    source = io.BytesIO(base64.b64decode(value) * times)
+    if call == "keep_files":
+        client.put_keepers(q["index"], q["keys"], prefix=key)
+        return {"count": len(client.keepers())}
+    if call == "put_file":
+        return written(client.put_file(key, source, context, type=kind, **options))
+    if call == "attach_file":
+        told = []
+        client.batch([Op.put_file(key, client.upload(source, progress=told.append), type=kind), Op.put(key, b"attached")])
+        return {"count": told[-1]}
+    if call == "get_file":
+        with client.open_file(key, **part) as file:
+            return {"etag": hashlib.sha256(file.read()).hexdigest(), "kind": file.type, "count": file.size, "context": file.context}
+    if call == "stat_file":
+        return {"keys": [file.id for file in client.stat_file(key).siblings]}
+    if call == "delete_file":
+        return written(client.delete_file(key, context))
+    return {"keys": [item.key for item in client.scan_files(key, page_size=2)]}
+
+
 def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, after="", options={}, **q):
     global client, watch
     if call == "connect":
@@ -61,6 +84,8 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
         return {name: value for name, value in client.validate({key: patch})[0].items() if name != "index"}
     if call in ("block", "unblock"):
         return getattr(client, call)(key) or {"keys": client.blocks()}
+    if "_file" in call:
+        return files(call, key, context, value, options, **q)
     if call == "set_session":
         client.session = after
         return {}

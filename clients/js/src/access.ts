@@ -1,4 +1,4 @@
-// The calls for roles, issuers, blocks and schemas.
+// The calls for roles, issuers, blocks, schemas and keepers.
 import type { ReadOptions } from "./client.js";
 import { DepotError } from "./errors.js";
 import { namedPath } from "./queries.js";
@@ -34,6 +34,17 @@ export interface Schema {
   schema: object | boolean;
 }
 
+/** The members that keep the bytes of the files under a prefix. The longest prefix that covers a key holds. */
+export interface Keepers {
+  name: string;
+  prefix?: string;
+  members: string[];
+  /** How many of them keep each file: two unless given. */
+  copies?: number;
+  /** How long a deleted file's bytes stay: "30d" unless given. */
+  keep_deleted?: string;
+}
+
 /** A declaration as a replica has it. After concurrent changes it has every version, with null for a delete. */
 export type Declared<T> = T & { concurrent?: (Omit<T, "name"> | null)[] };
 
@@ -60,6 +71,18 @@ export class AccessCalls {
 
   constructor(transport: Transport) {
     this.#transport = transport;
+  }
+
+  putKeepers(keepers: Keepers, options?: ReadOptions): Promise<Keepers> {
+    return this.#put("keepers", keepers, options);
+  }
+
+  keepers(options?: ReadOptions): Promise<Declared<Keepers>[]> {
+    return this.#list("keepers", options);
+  }
+
+  deleteKeepers(name: string, options?: ReadOptions): Promise<void> {
+    return this.#delete(namedPath("keepers", name), options);
   }
 
   putRole(role: Role, options?: ReadOptions): Promise<Role> {

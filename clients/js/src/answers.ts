@@ -8,7 +8,7 @@ const apiCodes = `
   not_archived history_gone archive_unreachable
   too_large unsupported_encoding not_held member_only idempotency_mismatch invalid context_required
   outcome_unknown internal compare_required behind home_unreachable syncing index_building overloaded damaged
-  disk_full disk_failed undecodable upgrade_required`
+  disk_full disk_failed undecodable upgrade_required no_keepers upload_mismatch bad_range file_unavailable`
   .trim()
   .split(/\s+/);
 
@@ -17,6 +17,7 @@ const sessionless: Record<string, string[] | undefined> = {
   blocks: ["blocks", "person"],
   indexes: ["indexes", "fields"],
   issuers: ["issuers", "issuer", "concurrent"],
+  keepers: ["keepers", "members"],
   roles: ["roles", "grants", "concurrent"],
   schemas: ["schemas", "schema", "concurrent"],
   status: ["clock_digest"],

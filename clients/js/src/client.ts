@@ -1,5 +1,7 @@
+import { type Download, download, type FilePart } from "./download.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { HistoryCalls } from "./history.js";
+import { abandon, type FileItem, filePath, type FileSource, piecesOf, type PutFileOptions, smallFileBytes, type Upload, upload, type UploadOptions } from "./files.js";
 import { understood } from "./options.js";
 import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
@@ -205,6 +207,56 @@ export class Client extends HistoryCalls {
     return this.#watch(false, parseItem, understood("watch", options));
   }
 
+  /**
+   * Saves a file in place of exactly those that the context had seen. It returns once the bytes and the record are on the
+   * member's disk, link or no link. It sends a large file in pieces, and goes on from where a connection broke.
+   */
+  async putFile(key: string, source: FileSource, context?: string, options: PutFileOptions = {}): Promise<Written> {
+    const { type = source instanceof Blob ? source.type : "", progress, ...write } = understood("putFile", options);
+    checkCondition(write);
+    const [path, pieces] = [filePath(key), piecesOf(source)];
+    const first: Uint8Array = (await pieces.next()).value;
+    if (first.length <= smallFileBytes) {
+      const written = await this.#write("PUT", path, first, context, write, type);
+      progress?.(first.length);
+      return written;
+    }
+    const sent = await upload(this.#transport, first, pieces, { key, progress, signal: write.signal });
+    const { ifMatch, ifAbsent, ...rest } = write;
+    try {
+      return (await this.batch([{ op: "put_file", key, ...sent, type, context, ifAbsent, ...(ifMatch && { ifMatch }) }], rest))[0];
+    } catch (error) {
+      if (!(error instanceof OutcomeUnknown)) await abandon(this.#transport, sent.upload);
+      throw error;
+    }
+  }
+
+  /** Sends a file's bytes, for a "put_file" op to save in one batch with other writes. */
+  async upload(source: FileSource, options: UploadOptions = {}): Promise<Upload> {
+    const [given, pieces] = [understood("upload", options), piecesOf(source)];
+    return upload(this.#transport, (await pieces.next()).value, pieces, given);
+  }
+
+  /** Begins to read a file. A member that lacks the bytes fetches them as they are read, or throws "file_unavailable". */
+  async getFile(key: string, part: FilePart = {}): Promise<Download> {
+    return download(this.#transport, filePath(key), understood("getFile", part));
+  }
+
+  /** Reads a file's record, and none of its bytes. Files have keys of their own, as documents do. */
+  async statFile(key: string, options?: ReadOptions): Promise<FileItem> {
+    return this.#get(`${filePath(key)}&meta=true`, understood("read", options));
+  }
+
+  /** Yields the records of files as {@link scan} does values. */
+  scanFiles(options: ScanOptions = {}): AsyncGenerator<FileItem> {
+    return this.#scan("files", (item) => ({ context: "", ...(item as object) }) as FileItem, understood("scan", options));
+  }
+
+  /** Removes exactly the files that the context had seen. */
+  async deleteFile(key: string, context: string, options?: WriteOptions): Promise<Written> {
+    return this.#write("DELETE", filePath(key), undefined, context, options);
+  }
+
   /** Reads up to 1,000 keys at one moment, so it shows all of a batch or none. */
   async read(keys: { docs?: string[]; values?: string[] }, options?: ReadOptions): Promise<Records> {
     const { data } = await this.#transport.call({ method: "POST", path: readPath, body: encode(keys), signal: options?.signal });
@@ -251,7 +303,7 @@ export class Client extends HistoryCalls {
     return parse((await this.#getRecord(space, key, understood("read", options))).data);
   }
 
-  async #write(method: string, path: string, body: string | Uint8Array | undefined, context?: string, options: WriteOptions = {}) {
+  async #write(method: string, path: string, body: string | Uint8Array | undefined, context?: string, options: WriteOptions = {}, type?: string) {
     checkCondition(understood("write", options));
     const { data, headers } = await this.#transport.call({
       method,
@@ -259,6 +311,7 @@ export class Client extends HistoryCalls {
       body,
       signal: options.signal,
       headers: {
+        "Content-Type": type,
         "Depot-Context": context,
         "Idempotency-Key": options.idempotencyKey,
         "Depot-Copies": options.copies?.toString(),

@@ -1,6 +1,8 @@
-export type { Declared, Finding, Issuer, Role, Schema } from "./access.js";
+export type { Declared, Finding, Issuer, Keepers, Role, Schema } from "./access.js";
 export { Client } from "./client.js";
 export type { ChangesOptions, ReadOptions, ScanOptions, WatchOptions, WriteOptions } from "./client.js";
+export type { Download, FilePart } from "./download.js";
+export type { FileItem, FileSibling, FileSource, PutFileOptions, Upload, UploadOptions } from "./files.js";
 export { DepotError, OutcomeUnknown } from "./errors.js";
 export type { Archives, ArchiveSpec, Coverage, Difference, Gap } from "./history.js";
 export type { HistoryOptions, HistoryPage, Past, PastChange } from "./history.js";

@@ -1,18 +1,22 @@
 // The names that each call's options may have. Plain JavaScript has no type checker to catch a slip.
 
 const read = ["signal"];
+const write = [...read, "idempotencyKey", "copies", "ifMatch", "ifAbsent"];
 const scan = [...read, "prefix", "after", "until", "reverse", "conflicts", "pageSize", "contexts"];
 
 const known = {
   read,
   scan,
   scanKeys: [...scan, "docs"],
-  write: [...read, "idempotencyKey", "copies", "ifMatch", "ifAbsent"],
+  write,
+  putFile: [...write, "type", "progress"],
+  upload: [...read, "key", "progress"],
+  getFile: [...read, "id", "offset", "length"],
   watch: [...read, "prefix", "after", "contexts"],
   changes: [...read, "prefix", "limit", "waitMs", "includeDocs"],
   history: [...read, "key", "prefix", "author", "since", "until", "diffs", "pageSize", "after"],
   keys: ["docs", "values"],
-  op: ["op", "key", "value", "patch", "context", "ifMatch", "ifAbsent"],
+  op: ["op", "key", "value", "patch", "upload", "sha256", "type", "context", "ifMatch", "ifAbsent"],
   tablet: ["parents", "token", "prefixes", "author", "name", "retryForMs"],
   client: ["token", "retryForMs", "timeoutMs", "fetch"],
 };

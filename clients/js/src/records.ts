@@ -109,4 +109,5 @@ export type Op = Condition & Write;
 type Write =
   | { op: "put"; key: string; value: string | Uint8Array; context?: string }
   | { op: "patch"; key: string; patch: JsonObject; context?: string }
-  | { op: "delete" | "delete_doc"; key: string; context?: string };
+  | { op: "put_file"; key: string; upload: string; sha256?: string; type?: string; context?: string }
+  | { op: "delete" | "delete_doc" | "delete_file"; key: string; context?: string };

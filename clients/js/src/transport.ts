@@ -26,6 +26,8 @@ export interface Call {
   heldMs?: number;
   /** Its answer has no body. */
   noContent?: boolean;
+  /** It changes no record, and may be repeated freely. */
+  harmless?: boolean;
 }
 
 /** The calls that are POSTs and write nothing. */
@@ -104,7 +106,7 @@ function mayHideRepeat(error: DepotError): boolean {
 }
 
 /** crypto.randomUUID is missing from pages that are served over plain HTTP. */
-function randomKey(): string {
+export function randomKey(): string {
   return Array.from(crypto.getRandomValues(new Uint32Array(4)), (n) => n.toString(36)).join("-");
 }
 
@@ -175,7 +177,7 @@ export class Transport {
 
   /** Sends a request until it is answered, refused for good, or out of time. */
   async call(call: Call): Promise<{ data: any; text: string; headers: Headers }> {
-    const key = call.method === "GET" || [readPath, queryPath, validatePath].includes(call.path) ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
+    const key = call.harmless || call.method === "GET" || [readPath, queryPath, validatePath].includes(call.path) ? undefined : call.headers?.["Idempotency-Key"] || randomKey();
     const drawn = key && !call.headers?.["Idempotency-Key"];
     const headers = { ...call.headers, "Idempotency-Key": key, "Idempotency-First-Attempt": drawn ? this.#firstAttempt() : undefined };
     call = { ...call, headers };
@@ -273,6 +275,26 @@ export class Transport {
         }
         inEvent ||= rest !== "";
       }
+    } catch (thrown) {
+      call.signal?.throwIfAborted();
+      throw this.#explain(thrown);
+    } finally {
+      hangUp.abort();
+    }
+  }
+
+  /** Makes one attempt, and yields the answer and then its bytes as they arrive. */
+  async *stream(call: Call): AsyncGenerator<Response | Uint8Array> {
+    const hangUp = new AbortController();
+    const unlessSilent = async <T>(next: Promise<T>) => {
+      const timer = setTimeout(() => hangUp.abort(new Error("the attempt timed out")), this.#options.timeoutMs ?? 30_000);
+      return next.finally(() => clearTimeout(timer));
+    };
+    try {
+      const response = await unlessSilent(this.#send(call, hangUp.signal));
+      yield response;
+      const reader = response.body!.getReader();
+      for (let next; !(next = await unlessSilent(reader.read())).done; ) yield next.value;
     } catch (thrown) {
       call.signal?.throwIfAborted();
       throw this.#explain(thrown);

@@ -1,14 +1,17 @@
 """A client for one Depot Ledger replica. Start with :class:`Client`."""
 
 from .client import Client
+from .download import FileReader
 from .errors import DepotError, OutcomeUnknown, SessionLost
+from .files import File, FileItem
 from .history import Coverage, Difference, Gap, HistoryPage, PastChange
 from .patch import inc, maximum, minimum
 from .queries import Group, Index
-from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Written
+from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Upload, Written
 
 __all__ = [
     "Change", "Changes", "Client", "Conflict", "Coverage", "DepotError", "Difference", "Document", "Event",
     "FieldValue", "Gap", "Group", "HistoryPage", "Index", "Item", "Op", "OutcomeUnknown", "PastChange", "Records",
     "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
+    "File", "FileItem", "FileReader", "Upload",
 ]

@@ -16,7 +16,7 @@ _CODES = """
     not_archived history_gone archive_unreachable
     too_large unsupported_encoding not_held member_only idempotency_mismatch invalid context_required
     outcome_unknown internal compare_required behind home_unreachable syncing index_building overloaded damaged
-    disk_full disk_failed undecodable upgrade_required
+    disk_full disk_failed undecodable upgrade_required no_keepers upload_mismatch bad_range file_unavailable
 """
 
 # The resources under /v1 whose answers need have no session. Each answer has one of these fields.
@@ -24,6 +24,7 @@ _SESSIONLESS = {
     "blocks": {"blocks", "person"},
     "indexes": {"indexes", "fields"},
     "issuers": {"issuers", "issuer", "concurrent"},
+    "keepers": {"keepers", "members"},
     "roles": {"roles", "grants", "concurrent"},
     "schemas": {"schemas", "schema", "concurrent"},
     "status": {"clock_digest"},

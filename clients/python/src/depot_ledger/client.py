@@ -10,8 +10,8 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import records
-from .access import AccessCalls
 from .errors import DepotError, OutcomeUnknown
+from .files import FileCalls
 from .history import HistoryCalls
 from .patch import clone, diff, sets, touches
 from .queries import Group, Index, add_groups, named_path, parse_index, path_list
@@ -30,7 +30,7 @@ PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 LATER_PAGE_SIZE = 1000
 
 
-class Client(AccessCalls, HistoryCalls):
+class Client(FileCalls, HistoryCalls):
     """A client that is pinned to one replica.
 
     It carries the replica's session from call to call, so it reads its own writes. Failed calls are
@@ -322,10 +322,12 @@ class Client(AccessCalls, HistoryCalls):
     def _send(
         self, method: str, path: str, body: bytes | None, context: str, *,
         idempotency_key: str = "", copies: int = 0, if_match: str | None = None, if_absent: bool = False,
+        content_type: str = "",
     ) -> tuple[Json, int]:
         if if_match == "":  # or the write would be made unconditionally
             raise ValueError("if_match needs the etag of a record that exists")
         data, headers = self._transport.call(method, path, body, {
+            "Content-Type": content_type,
             "Depot-Context": context,
             "Idempotency-Key": idempotency_key,
             "Depot-Copies": str(copies or ""),

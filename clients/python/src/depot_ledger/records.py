@@ -128,6 +128,15 @@ class Changes:
 
 
 @dataclass(frozen=True)
+class Upload:
+    """Bytes that one member holds for their sender, for a week, until :meth:`Op.put_file` uses them up."""
+
+    name: str
+    size: int
+    sha256: str
+
+
+@dataclass(frozen=True)
 class Op:
     """One write in a batch. Make it with a class method."""
 
@@ -149,6 +158,14 @@ class Op:
     @classmethod
     def delete_doc(cls, key: str, context: str = "") -> Op:
         return cls._make("delete_doc", key, context)
+
+    @classmethod
+    def put_file(cls, key: str, upload: Upload, context: str = "", *, type: str = "") -> Op:
+        return cls._make("put_file", key, context, upload=upload.name, sha256=upload.sha256, type=type)
+
+    @classmethod
+    def delete_file(cls, key: str, context: str = "") -> Op:
+        return cls._make("delete_file", key, context)
 
     def if_match(self, etag: str) -> Op:
         """Returns the op with a condition: the whole batch fails unless the replica still holds that record."""
@@ -179,7 +196,7 @@ def _value(data: Json) -> bytes:
     return base64.b64decode(data["value_base64"]) if "value_base64" in data else as_bytes(data["value"])
 
 
-def _accepted(data: Json) -> tuple[str, str, datetime]:
+def accepted(data: Json) -> tuple[str, str, datetime]:
     return data["member"], data.get("author", ""), datetime.fromisoformat(data["time"].replace("Z", "+00:00"))
 
 
@@ -192,13 +209,13 @@ def optional_time(data: Json, name: str) -> datetime | None:
 
 
 def parse_item(data: Json) -> Item:
-    siblings = [Sibling(s["dot"], _value(s), *_accepted(s), _saved_at(s)) for s in data["siblings"]]
+    siblings = [Sibling(s["dot"], _value(s), *accepted(s), _saved_at(s)) for s in data["siblings"]]
     return Item(data["key"], data.get("context", ""), siblings, data.get("etag", ""), data.get("partial", False))
 
 
 def parse_document(data: Json) -> Document:
     conflicts = [
-        Conflict(c["path"], [FieldValue(v.get("value"), *_accepted(v), _saved_at(v)) for v in c["values"]])
+        Conflict(c["path"], [FieldValue(v.get("value"), *accepted(v), _saved_at(v)) for v in c["values"]])
         for c in data.get("conflicts") or []
     ]
     etag, partial, missing = data.get("etag", ""), data.get("partial", False), tuple(data.get("missing", ()))
@@ -213,4 +230,4 @@ def parse_change(data: Json) -> Change:
     value = data.get("value") if data["op"] == "patch" or not {"value", "value_base64"} & data.keys() else _value(data)
     document = parse_document(data) if "doc" in data else None
     batch, saved_at = data.get("batch", ""), _saved_at(data)
-    return Change(data["key"], data["dot"], data["op"], value, *_accepted(data), batch, document, saved_at)
+    return Change(data["key"], data["dot"], data["op"], value, *accepted(data), batch, document, saved_at)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import http.client
 import os
 import random
@@ -105,18 +106,20 @@ class Transport:
 
     def call(
         self, method: str, path: str, body: bytes | None = None, headers: dict[str, str] | None = None, held: float = 0,
-        parse: Callable[[bytes], Any] = loads,
+        parse: Callable[[bytes], Any] = loads, harmless: bool = False, retry_for: float | None = None,
     ) -> tuple[Any, http.client.HTTPMessage]:
         """Sends a request until it is answered, refused for good, or out of time.
 
         ``held`` is how many seconds the replica is asked to wait, which count against no limit.
+        A ``harmless`` call changes no record, and may be repeated freely.
         """
         headers = {"Accept-Encoding": self.coding, **(headers or {})}
-        write = method != "GET" and path not in (READ_PATH, QUERY_PATH, VALIDATE_PATH)
+        write = not harmless and method != "GET" and path not in (READ_PATH, QUERY_PATH, VALIDATE_PATH)
         if write and not headers.get("Idempotency-Key"):
             headers["Idempotency-Key"] = uuid.uuid4().hex
             headers["Idempotency-First-Attempt"] = "true"
-        left, failures, in_doubt, renewed = _countdown(self.retry_for + held), 0, False, False
+        left = _countdown((self.retry_for if retry_for is None else retry_for) + held)
+        failures, in_doubt, renewed = 0, False, False
         while True:
             try:
                 return self._attempt(method, path, body, headers, left if in_doubt else None, held, parse)
@@ -152,9 +155,7 @@ class Transport:
         held: float, parse: Callable[[bytes], Any],
     ) -> tuple[Any, http.client.HTTPMessage]:
         headers = self._authorized(headers)  # first, since it may take long
-        if getattr(self.local, "process", None) != os.getpid():  # a child that shared its parent's would read others' answers
-            self.local.connection, self.local.process = self._new_connection(self.timeout), os.getpid()
-        connection = self.local.connection
+        connection = self._own_connection()
         try:
             self._connect(connection)
             connection.sock.settimeout(self.timeout + held)
@@ -189,6 +190,33 @@ class Transport:
             raise DepotError("unreachable", f"the stream from {self.url.netloc} broke: {error}") from error
         finally:
             connection.close()
+
+    @contextlib.contextmanager
+    def stream(self, path: str, headers: dict[str, str]) -> Iterator[http.client.HTTPResponse]:
+        """Makes one attempt at a GET whose body is read bit by bit. Meanwhile the thread's other calls use another connection."""
+        headers = self._authorized({"Accept-Encoding": "identity", **headers})
+        connection = self._own_connection()
+        self.local.connection, response = self._new_connection(self.timeout), None
+        try:
+            self._connect(connection)
+            began = self.session
+            response = self._send(connection, "GET", path, None, {"Depot-Session": began, **headers})
+            check_session_answer("GET", response)
+            self._keep_session(began, response)
+            yield response
+        except BROKEN as error:
+            raise DepotError("unreachable", f"the answer of {self.url.netloc} broke off: {error}") from error
+        finally:
+            if response and response.isclosed() and not response.length and self._own_connection().sock is None:
+                self.local.connection = connection
+            else:
+                connection.close()
+
+    def _own_connection(self) -> http.client.HTTPConnection:
+        if getattr(self.local, "process", None) != os.getpid():  # a child that shared its parent's would read others' answers
+            self.local.connection, self.local.process = self._new_connection(self.timeout), os.getpid()
+        connection: http.client.HTTPConnection = self.local.connection
+        return connection
 
     def close(self) -> None:
         if connection := getattr(self.local, "connection", None):
