@@ -20,7 +20,8 @@ type backupCmd struct {
 
 func (*backupCmd) Help() string {
 	return display.Help("Takes a consistent copy of the member's replica, which goes on serving. Every block is checked, and the file appears only once "+
-		"it is whole. It holds every record, unencrypted, and not the member's identity.",
+		"it is whole. It holds every record, unencrypted, and not the member's identity. Of files' bytes it has only those that have yet to "+
+		"reach their keepers: depot file backup takes the rest.",
 		"depot backup d001.tar",
 		"depot backup - | ssh vault 'cat > d001.tar'")
 }

@@ -22,6 +22,7 @@ func TestTheDefaultsOfServeAreThoseOfTheNode(t *testing.T) {
 	want := node.Options{
 		Dir: got.Dir, Version: got.Version, GossipInterval: node.DefaultGossipInterval, Retention: node.DefaultRetention,
 		LogLimit: node.DefaultLogLimit, Memory: node.DefaultMemory, RepairRate: node.DefaultRepairRate, MaxSiblings: node.DefaultMaxSiblings,
+		FileCache: node.DefaultFileCache,
 	}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got  %+v\nwant %+v", got, want)

@@ -60,6 +60,7 @@ func (c *demoCmd) welcome(t *terminal.Terminal, d *demo.Demo, binary string) err
 	line("  depot get %s --url %s   # saved at %s, read at %s", demo.SampleKey, there.URL, here.Name, there.Name)
 	line("  depot history %s", demo.SampleKey)
 	line("  depot query --prefix wagon/ --group /status")
+	line("  depot file get %s wheel.png", demo.SampleFileKey)
 	line("  depot conflicts")
 	line("  depot resolve %s", demo.ConflictKey)
 	line("  depot watch")

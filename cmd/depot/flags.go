@@ -62,6 +62,16 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 	return checkUnambiguous(string(text), ambiguousSizes)
 }
 
+// A sizeOrNone is a byteSize that may be 0.
+type sizeOrNone byteSize
+
+func (s *sizeOrNone) UnmarshalText(text []byte) error {
+	if *s = 0; string(text) == "0" {
+		return nil
+	}
+	return (*byteSize)(s).UnmarshalText(text)
+}
+
 // decodeDuration reads a flag such as 90s or 1d12h. Go's own durations stop at hours.
 func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
 	const wanted = "a duration such as 30s, 12h or 7d"

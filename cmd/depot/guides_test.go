@@ -63,6 +63,15 @@ func TestTheAPIGuidesCallsGiveTheAnswersThatItShows(t *testing.T) {
 	}
 }
 
+func TestTheFileGuidesExamplesDoWhatItSays(t *testing.T) {
+	t.Parallel()
+	out := followAtTheReadmesMember(t, "docs/files.md", append(shownAnswers(t, "docs/files.md"),
+		`report.txt +22 B +text/plain.*\nthe left axle is worn\n`, `left axle\{"items"`, `\{"results":`, `added 3 files`)...)
+	if strings.Contains(out, `"code":`) {
+		t.Errorf("a call was refused:\n%s", out)
+	}
+}
+
 func TestTheCommandGuidesExamplesPrintWhatItShows(t *testing.T) {
 	t.Parallel()
 	followAtTheReadmesMember(t, "docs/cli.md", shownAnswers(t, "docs/cli.md")...)

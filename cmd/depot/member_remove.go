@@ -105,15 +105,16 @@ func (c *memberRemoveCmd) remove(ctx context.Context, t *terminal.Terminal, depo
 			return err
 		}
 		if first {
-			t.Notef("waiting for %s to hand over its edits", c.Name)
+			t.Notef("waiting for %s to hand over its edits, and any files", c.Name)
 		}
 		select {
 		case <-time.After(drainPoll):
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-giveUp:
-			return exit.Fail(exit.Unavailable, "again once it is in reach of half of the others and the member that you ask has no damage, or with --force if it is gone for good",
-				"%s is leaving, and has not yet handed over its edits", c.Name)
+			return exit.Fail(exit.Unavailable, "again once it is in reach of half of the others, its files have reached their keepers, "+
+				"and the member that you ask has no damage, or with --force if it is gone for good",
+				"%s is leaving, and has not yet handed over its edits and files; its own depot status says what it waits for", c.Name)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/filecmd"
 	"depotledger.example/depot/internal/cli/records"
 	"depotledger.example/depot/internal/cli/terminal"
 )
@@ -32,6 +33,7 @@ type commands struct {
 	Query     records.QueryCmd     `cmd:"" group:"Records" help:"Find or count documents by what is in them."`
 	Index     records.IndexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
 	Schema    records.SchemaCmd    `cmd:"" group:"Records" help:"Set, list and delete the schemas of documents."`
+	File      filecmd.FileCmd      `cmd:"" group:"Records" help:"Save, download, list and back up files."`
 	Watch     records.WatchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
 	Changes   records.ChangesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
 	History   records.HistoryCmd   `cmd:"" group:"Records" help:"Print a record's past edits, and what each changed."`
@@ -41,18 +43,19 @@ type commands struct {
 	Import    records.ImportCmd    `cmd:"" group:"Records" help:"Load records from JSON or CSV."`
 	Export    records.ExportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines."`
 
-	Status  statusCmd  `cmd:"" group:"Operating" help:"Show how a member is doing."`
-	Verify  verifyCmd  `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`
-	Scrub   scrubCmd   `cmd:"" group:"Operating" help:"Have a member check all that it has stored."`
-	Damage  damageCmd  `cmd:"" group:"Operating" help:"List damaged keys, or give them up."`
-	Salvage salvageCmd `cmd:"" group:"Operating" help:"Enter what a data folder that was set aside has, and the cluster lacks."`
-	Member  memberCmd  `cmd:"" group:"Operating" help:"List, add, move, remove and renew members."`
-	Token   tokenCmd   `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
-	Role    roleCmd    `cmd:"" group:"Operating" help:"Declare, list and delete roles."`
-	Issuer  issuerCmd  `cmd:"" group:"Operating" help:"Accept a sign-on provider, and shut people out."`
-	Backup  backupCmd  `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`
-	Restore restoreCmd `cmd:"" group:"Operating" help:"Rebuild a stopped member's data from a backup."`
-	Migrate migrateCmd `cmd:"" group:"Operating" help:"Convert a member's data from release 1.x, or check that it can be."`
+	Status  statusCmd          `cmd:"" group:"Operating" help:"Show how a member is doing."`
+	Verify  verifyCmd          `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`
+	Scrub   scrubCmd           `cmd:"" group:"Operating" help:"Have a member check all that it has stored."`
+	Damage  damageCmd          `cmd:"" group:"Operating" help:"List damaged keys, or give them up."`
+	Salvage salvageCmd         `cmd:"" group:"Operating" help:"Enter what a data folder that was set aside has, and the cluster lacks."`
+	Member  memberCmd          `cmd:"" group:"Operating" help:"List, add, move, remove and renew members."`
+	Token   tokenCmd           `cmd:"" group:"Operating" help:"Create, list and revoke tokens."`
+	Role    roleCmd            `cmd:"" group:"Operating" help:"Declare, list and delete roles."`
+	Issuer  issuerCmd          `cmd:"" group:"Operating" help:"Accept a sign-on provider, and shut people out."`
+	Keepers filecmd.KeepersCmd `cmd:"" group:"Operating" help:"Say which members keep the bytes of files."`
+	Backup  backupCmd          `cmd:"" group:"Operating" help:"Copy a running member's replica to a file."`
+	Restore restoreCmd         `cmd:"" group:"Operating" help:"Rebuild a stopped member's data from a backup."`
+	Migrate migrateCmd         `cmd:"" group:"Operating" help:"Convert a member's data from release 1.x, or check that it can be."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print a shell's completion script."`

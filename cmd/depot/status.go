@@ -55,6 +55,12 @@ func printFigures(t *terminal.Terminal, s client.Status) error {
 	if s.UnsharedEdits > 0 {
 		row("unsent", "%s may be on this disk alone: no member in reach is known to hold a copy", display.Count(s.UnsharedEdits, "edit"))
 	}
+	if s.UnsentFiles > 0 {
+		row("unsent", "%s may be on this disk alone: not every keeper is known to hold a copy", display.Count(s.UnsentFiles, "file"))
+	}
+	if s.FilesShort > 0 {
+		row("short of", "%s that it is to hold", display.Count(s.FilesShort, "file"))
+	}
 	row("lag", "%s, the worst of late", display.Span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)
 	row("records", "%s, of which %s is still to be flushed from the log", display.Size(s.StoreBytes+s.UnflushedBytes), display.Size(s.UnflushedBytes))

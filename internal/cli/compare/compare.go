@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/signal"
 )
 
@@ -49,6 +50,7 @@ type Options struct {
 type Difference struct {
 	Key      string   `json:"key"`
 	Document bool     `json:"document,omitempty"`
+	File     bool     `json:"file,omitempty"`
 	Here     []string `json:"here"`
 	There    []string `json:"there"`
 }
@@ -86,7 +88,11 @@ func Replicas(ctx context.Context, here, there *client.Client, opts Options) (Re
 		return Result{}, fmt.Errorf("%s and %s are both the member %s", here.URL(), there.URL(), a.Name)
 	}
 	c.result = Result{Here: a.Name, There: b.Name, Verdict: Equal, Differences: []Difference{}}
-	for _, c.space = range []space{values, documents} {
+	spaces := []space{values, documents}
+	if min(a.Format.InUse, b.Format.InUse) >= format.Current { // below which there are no files
+		spaces = append(spaces, files)
+	}
+	for _, c.space = range spaces {
 		if err == nil {
 			err = c.walk(ctx, "", "", widestRange)
 		}
@@ -156,7 +162,7 @@ func (c *comparison) recheck(ctx context.Context) (differences []Difference, pro
 			return nil, false, err
 		}
 		if a.contents != b.contents {
-			remaining, differences = append(remaining, key), append(differences, Difference{key, c.space.documents, a.dots, b.dots})
+			remaining, differences = append(remaining, key), append(differences, Difference{key, c.space.documents, c.space.files, a.dots, b.dots})
 		}
 	}
 	c.suspects = remaining

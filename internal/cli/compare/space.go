@@ -60,21 +60,33 @@ func ofDocument(doc client.Document) record {
 	return r
 }
 
-// A space is the keys of values, or those of documents, and how to read them.
+func ofFile(item client.FileItem) record {
+	r := record{key: item.Key, dots: []string{}}
+	for _, f := range item.Siblings {
+		r.dots, r.contents = append(r.dots, f.Dot), fmt.Sprintln(r.contents, f.Dot, f.ID, f.Size, f.SHA256, f.Type)
+	}
+	return r
+}
+
+// A space is the keys of values, of documents or of files' records, and how to read them.
 type space struct {
-	documents bool
-	digest    func(c *client.Client, ctx context.Context, after, until string, limit int) (client.Digest, error)
+	documents, files bool
+	digest           func(c *client.Client, ctx context.Context, after, until string, limit int) (client.Digest, error)
 }
 
 var (
 	values    = space{digest: (*client.Client).Digest}
 	documents = space{digest: (*client.Client).DigestDocs, documents: true}
+	files     = space{digest: (*client.Client).DigestFiles, files: true}
 )
 
 func (s space) get(ctx context.Context, depot *client.Client, key string) (record, error) {
 	if s.documents {
 		doc, err := depot.GetDoc(ctx, key)
 		return ofDocument(doc), err
+	} else if s.files {
+		item, err := depot.StatFile(ctx, key)
+		return ofFile(item), err
 	}
 	for r, err := range valueRecords(depot.GetValues(ctx, key)) {
 		return r, err
@@ -84,13 +96,15 @@ func (s space) get(ctx context.Context, depot *client.Client, key string) (recor
 
 func (s space) scan(ctx context.Context, depot *client.Client, q client.Query) iter.Seq2[record, error] {
 	if s.documents {
-		return documentRecords(depot.ScanDocs(ctx, q))
+		return recordsOf(depot.ScanDocs(ctx, q), ofDocument)
+	} else if s.files {
+		return recordsOf(depot.ScanFiles(ctx, q), ofFile)
 	}
 	return valueRecords(depot.ScanValues(ctx, q))
 }
 
-func documentRecords(scan iter.Seq2[client.Document, error]) iter.Seq2[record, error] {
+func recordsOf[T any](scan iter.Seq2[T, error], of func(T) record) iter.Seq2[record, error] {
 	return func(yield func(record, error) bool) {
-		scan(func(doc client.Document, err error) bool { return yield(ofDocument(doc), err) })
+		scan(func(item T, err error) bool { return yield(of(item), err) })
 	}
 }

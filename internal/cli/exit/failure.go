@@ -64,6 +64,7 @@ var advice = []Failure{
 	{client.ErrHistoryGone, NotFound, "a later time"},
 	{client.ErrArchiveUnreachable, Unavailable,
 		"again once this member is in reach of an archive; depot archive status says how they stand"},
+	{client.ErrFileUnavailable, Unavailable, "again later, or at a keeper; depot status there says whether it is short of files"},
 	{client.ErrSyncing, Unavailable, "depot status, which shows how far the copy has got"},
 	{client.ErrOverloaded, Unavailable, "again with a longer --retry-for"},
 	{client.ErrDamaged, Unavailable, "again in a moment, or another member's --url; depot status says how the repair stands"},

@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/filecmd"
 	"depotledger.example/depot/internal/cli/terminal"
 )
 
@@ -22,7 +23,12 @@ func (*ConflictsCmd) Help() string {
 
 func (c *ConflictsCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	c.bare = !c.JSON // the keys that it is for may have more values than fit in memory
-	return c.list(ctx, t, depot, client.Query{ConflictsOnly: true}, "no conflicts", "KEY\tSIBLINGS\tFROM", func(item client.Item) string {
+	none := "no conflicts"
+	if !c.Docs && !c.Values && filecmd.Any(ctx, depot, client.Query{Prefix: c.Prefix, ConflictsOnly: true}) {
+		none = "no values or documents are in conflict"
+		defer t.Notef("some files were saved concurrently: depot file list --conflicts shows them")
+	}
+	return c.list(ctx, t, depot, client.Query{ConflictsOnly: true}, none, "KEY\tSIBLINGS\tFROM", func(item client.Item) string {
 		var members []string
 		for _, s := range item.Siblings {
 			members = append(members, s.Member)

@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/display"
 	"depotledger.example/depot/internal/cli/exit"
+	"depotledger.example/depot/internal/cli/filecmd"
 	"depotledger.example/depot/internal/cli/target"
 	"depotledger.example/depot/internal/cli/terminal"
 )
@@ -16,6 +17,8 @@ import (
 type DeleteCmd struct {
 	Key     string      `arg:"" help:"The key."`
 	Context contextFlag `help:"Delete exactly what this context, from depot get, had seen."`
+	// WithFiles is off since files may outlive their record, as evidence does. Give it when they should not.
+	WithFiles bool `help:"Then delete the key's file too, and the files under KEY/."`
 	space
 	target.Remote
 }
@@ -29,6 +32,22 @@ func (*DeleteCmd) Help() string {
 }
 
 func (c *DeleteCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	err := c.deleteRecord(ctx, t, depot)
+	gone := err != nil && exit.Explain(err).Code == exit.NotFound // as when an earlier command was interrupted
+	if !c.WithFiles || err != nil && !gone {
+		return err
+	}
+	deleted, failed := filecmd.DeleteUnder(ctx, depot, c.Key)
+	if deleted == 0 {
+		return cmp.Or(failed, err)
+	} else if c.JSON {
+		return cmp.Or(failed, t.JSON(map[string]int{"deleted_files": deleted}))
+	}
+	t.Printf("deleted %s\n", display.Count(deleted, "file"))
+	return failed
+}
+
+func (c *DeleteCmd) deleteRecord(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
 	done, seen, partial := receipt{Key: c.Key}, client.Context(c.Context), false
 	if seen == "" {
 		item, doc, err := c.read(ctx, depot, c.Key)

@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/bulk"
 	"depotledger.example/depot/internal/cli/display"
+	"depotledger.example/depot/internal/cli/filecmd"
 	"depotledger.example/depot/internal/cli/target"
 	"depotledger.example/depot/internal/cli/terminal"
 )
@@ -27,6 +28,9 @@ func (*ExportCmd) Help() string {
 }
 
 func (c *ExportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
+	if filecmd.Any(ctx, depot, client.Query{Prefix: c.Prefix}) {
+		defer t.Notef("an export has no files: depot file backup copies those")
+	}
 	var values int64
 	err := t.Save(c.File, func(w io.Writer) (err error) {
 		if !terminal.IsTerminal(w) {

@@ -127,6 +127,16 @@ export class Client {
     return this.#text(path, { signal });
   }
 
+  // stream returns an answer whose body may take any time to read.
+  stream(path, options = {}) {
+    return this.#send(path, options);
+  }
+
+  // writeOf returns the Write of one op of a batch.
+  writeOf(op) {
+    return new Write(this, op, this.#session);
+  }
+
   // scan lists values, or documents if docs is set.
   async scan({ docs, ...query }, signal) {
     if (!docs) return this.call("v1/kv?" + new URLSearchParams(query), { signal });

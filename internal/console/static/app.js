@@ -4,6 +4,7 @@ import { html, link, Problem, submitted, takeFromRoute, useEffect, useMemo, useP
 import { Client } from "./api.js";
 import { Demo, useDemo } from "./demo.js";
 import { discardDrafts, setDraft, storeDrafts, unsavedDrafts, useDrafts } from "./drafts.js";
+import { FileConflicts, Files } from "./files.js";
 import { count, duration, moment, number } from "./format.js";
 import { Indexes } from "./indexes.js";
 import { Network } from "./network.js";
@@ -14,7 +15,7 @@ import { forget, recall, remember } from "./storage.js";
 const statusEveryMs = 2000;
 // A depot answers for its status within a second or so, whatever its disk is doing.
 const statusTimeoutMs = 10_000;
-const views = { network: "Network", documents: "Documents", records: "Values", conflicts: "Conflicts", indexes: "Indexes" };
+const views = { network: "Network", documents: "Documents", records: "Values", files: "Files", conflicts: "Conflicts", indexes: "Indexes" };
 
 const Brand = () => html`<span class="brand"><img src="console/icon.svg" alt="" />Depot Ledger</span>`;
 
@@ -80,7 +81,7 @@ function Console({ api, onSignOut }) {
     <header class="top">
       <${Brand} />
       <nav aria-label="Views">
-        ${Object.entries(views).filter(([id]) => id !== "indexes" || !status?.edge).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
+        ${Object.entries(views).filter(([id]) => !["indexes", "files"].includes(id) || !status?.edge).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
           ${name}${id === "conflicts" && conflicts > 0 && html` <span class="badge">${number(conflicts)}</span>`}
         </a>`)}
       </nav>
@@ -97,8 +98,10 @@ function Console({ api, onSignOut }) {
       ${!error && status && html`<${Caveats} status=${status} />`}
       <${Unsaved} route=${route} />
       ${demo && html`<${Demo} api=${api} demo=${demo} route=${route} />`}
+      ${view === "conflicts" && status && !status.edge && html`<${FileConflicts} api=${api} status=${status} />`}
       ${view === "network"
         ? status && html`<${Network} api=${api} status=${status} silence=${silence} rates=${rates} />`
+        : view === "files" ? html`<${Files} api=${api} route=${route} onWritten=${() => setWrites((n) => n + 1)} />`
         : view === "indexes" ? status && html`<${Indexes} api=${api} indexes=${status.indexes ?? []} onChanged=${() => setWrites((n) => n + 1)} />`
         : html`<${Records} key=${view} api=${api} route=${route} status=${status} onWritten=${written} onCounted=${setListedConflicts} />`}
     </main>`;
