@@ -25,6 +25,7 @@ type commands struct {
 	Resume   resumeCmd   `cmd:"" help:"Resume a member in a QEMU guest from a snapshot of its memory, and check that no write is lost."`
 	Cutover  cutoverCmd  `cmd:"" help:"Upgrade real members from release 1.1 under load, and check that no write is lost."`
 	Raise    raiseCmd    `cmd:"" help:"Time the raise of the level among real members, and the edits that it holds up."`
+	Files    filesCmd    `cmd:"" help:"Measure files: what they cost edits on a line, a save, a large one, and a keeper of many."`
 	Seed     seedCmd     `cmd:"" help:"Fill a founder with the workload's records, before its first start."`
 }
 

@@ -84,6 +84,9 @@ func (r *run) phase(inflict func()) {
 	if r.opt.expires() {
 		go r.noteExpiries(healed.Load)
 	}
+	var files sync.WaitGroup
+	defer files.Wait()
+	files.Go(func() { r.files.work(healed.Load) })
 	if r.bulk != nil {
 		var bulk sync.WaitGroup
 		defer bulk.Wait()

@@ -62,6 +62,7 @@ type run struct {
 	clients  map[string]*workload.Client
 	pusher   *workload.Pusher
 	bulk     *workload.Bulk
+	files    *fileLoad
 	revoked  string // a token that was revoked before the first survey
 	archives archives
 	surveys  int
@@ -108,7 +109,7 @@ func Make(opt Options) ([]*record.Entry, error) {
 			ok = r.survey(new(fault.Phase))
 		}
 	}
-	ok = ok && r.checkTrimming()
+	ok = ok && r.files.checkRoom() && r.checkTrimming()
 	r.end(opt.Keep || !ok)
 	entries := r.c.Record.Entries()
 	return entries, errors.Join(record.Save(filepath.Join(opt.Out, RecordName), entries), r.faults.CheckSetup())
@@ -132,6 +133,9 @@ func begin(opt *Options, rng *rand.Rand) *run {
 	if opt.Edges > 0 && rng.IntN(2) == 0 { // so that edges resume, as well as compare
 		config.Flags = append(config.Flags, "--keep-changes", "5s")
 	}
+	if opt.From == "" { // or every read would leave another copy of a file
+		config.Flags = append(config.Flags, "--file-cache", "0")
+	}
 	header := &record.Entry{Kind: record.KindHeader}
 	if opt.expires() {
 		config.Flags, header.What = append(config.Flags, "--retention", "3s"), "short-retention"
@@ -143,7 +147,7 @@ func begin(opt *Options, rng *rand.Rand) *run {
 		c.AddEdge(workload.EdgePrefixes, []*rig.Member{members[i%len(members)], members[(i+1)%len(members)]})
 	}
 	r := &run{opt: opt, c: c, load: workload.NewLoad(c), clients: map[string]*workload.Client{}}
-	r.faults = fault.NewInjector(c, r.load, opt.Faults)
+	r.faults, r.files = fault.NewInjector(c, r.load, opt.Faults), &fileLoad{run: r}
 	if opt.Edges > 0 {
 		r.pusher = r.load.NewPusher(opt.Seed)
 	}

@@ -115,6 +115,7 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 		check()
 	}
 	ph.Checks = nil
+	r.files.check(ph.MayLose.Load() || ph.Operated.Load() && r.faults.EverDamaged.Load())
 }
 
 // queryAll asks each of a member's indexes for all that it has, as documents and as counts. It gives a build 300 rounds.
