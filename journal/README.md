@@ -378,8 +378,6 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Trace a member's pauses, and its collapse on a full core](pauses.md) | 2027-01-08 | In force |
 | [Time release 2.0 against 1.1 and the first working version](three-versions-in-turn.md) | 2027-01-08 | In force |
 | [Time release 2.0 on 600 real members](hollin-for-version-2.md) | 2027-01-08 | In force, but [full cores](where-the-time-goes-in-3-0.md) make the tail |
-| [Where the time goes, with a cursor for each origin](where-the-time-goes-with-cursors.md) | 2027-01-10 | In force |
-| [Where the time goes, with packed links and live state deltas](where-the-time-goes-with-packed-links.md) | 2027-01-10 | In force |
 | [Where the time goes in release 3.0](where-the-time-goes-in-3-0.md) | 2027-01-10 | In force, as a record of that release |
 | [Where the time goes, with a cursor for each origin](where-the-time-goes-with-cursors.md) | 2027-01-10 | In force |
 | [Where the time goes, with packed links and live state deltas](where-the-time-goes-with-packed-links.md) | 2027-01-10 | In force |
