@@ -105,6 +105,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Keep memtables small enough to replay in a few seconds](quick-restart.md) | 2027-01-05 | Replaced by [larger memtables and quicker flushes](cheaper-store.md) |
 | [Repair a long outage by one pass over a snapshot](state-deltas.md) | 2027-01-04 | In force |
 | [Stay live during a state delta](live-during-a-state-delta.md) | 2027-01-10 | In force |
+| [Share one state delta among the members of a side](one-state-delta-for-a-side.md) | 2027-01-10 | In force |
+| [Do not give each range of keys its own clock](a-clock-for-each-range.md) | 2027-01-10 | In force |
 | [Have the indexes and the conflicts ready when a state delta is installed](views-of-a-state-delta.md) | 2027-01-10 | In force |
 | [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |
 | [Keep each block's age, so that a small gap costs no pass](block-ages.md) | 2027-01-04 | In force |

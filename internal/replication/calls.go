@@ -220,10 +220,14 @@ func (g *Gossip) serve(conn *transport.Conn, kind byte, request []byte) error {
 		return g.sender.ServeProbe(g.ctx, conn, request)
 	case wire.KindHandOver:
 		return g.takeHandOver(g.ctx, conn, request)
-	case wire.KindTransfer, wire.KindResync:
+	case wire.KindTransfer, wire.KindResync, wire.KindShare, wire.KindVouch:
 		// The asker may have been removed, or would take what is left of the roster for all there is.
 		if g.RosterUnknown() || g.Replica.Origins().Lost() {
 			return wire.RefusedDamaged.Send(conn)
+		} else if kind == wire.KindShare {
+			return g.receiver.ServeShare(g.ctx, conn, request)
+		} else if kind == wire.KindVouch {
+			return g.sender.Vouch(g.ctx, conn, request, deltaHost{g}.asker)
 		}
 		return g.sender.Serve(g.ctx, conn, string(request), kind == wire.KindResync, deltaHost{g}.asker)
 	}

@@ -43,6 +43,12 @@ func (h deltaHost) HasLinkOtherThan(id causal.MemberID) bool {
 	return false
 }
 
+func (h deltaHost) InReach(id causal.MemberID) bool {
+	h.g.mu.Lock()
+	defer h.g.mu.Unlock()
+	return h.g.core.InReach(id)
+}
+
 func (h deltaHost) Shunned(id causal.MemberID) bool {
 	h.g.mu.Lock()
 	defer h.g.mu.Unlock()

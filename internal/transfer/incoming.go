@@ -72,8 +72,10 @@ type IncomingState struct {
 // IncomingTerms are what the asker and the sender agreed.
 type IncomingTerms struct {
 	Sender causal.MemberID
-	Ask    Ask
-	Offer  Offer
+	// Holders, if there are any, are members that pass on another's state delta. The Sender is one of them.
+	Holders []causal.MemberID `json:",omitempty"`
+	Ask     Ask
+	Offer   Offer
 	// AcceptedAt is a moment of the store that asked.
 	AcceptedAt engine.Session
 	// Abandoned says that the replica failed with the incoming delta complete. Only a start can tell whether it was installed.
@@ -90,6 +92,7 @@ type IncomingProgress struct {
 	Read       uint64         // of Offer.Records
 	Bytes      int64          // received, which Offer.Bytes only estimates
 	Complete   bool
+	Parts      int
 	Chunks     int
 	// ConflictChunks are the chunks that have a table of conflicts.
 	ConflictChunks []int `json:",omitempty"`
@@ -194,6 +197,20 @@ func (s *IncomingDelta) Accept(ctx context.Context, offer Offer) (err error) {
 	return terms.Commit()
 }
 
+// Base returns what the parts leave out. They will do for any replica that has as much, and no key to name.
+func (s *IncomingDelta) Base() causal.Clock {
+	base, own := causal.Clock{}, s.eng.Origins().With(s.Ask.Clock)
+	for origin, offered := range s.Offer.Clock {
+		base.Raise(causal.Dot{Origin: origin, Counter: min(offered, own.Last(origin))})
+	}
+	for _, r := range s.Offer.Retirements { // whose origins the offer's clock may leave out
+		for _, end := range r.Ends {
+			base.Raise(end.Dot)
+		}
+	}
+	return base
+}
+
 // Asking reports whether it has yet to accept an offer. Any goroutine may call it.
 func (s *IncomingDelta) Asking() bool { return s.asking.Load() }
 
@@ -256,7 +273,7 @@ func (s *IncomingDelta) Add(part Part) error {
 	}
 	s.Passed = max(s.Passed, part.Through)
 	s.Through, s.Complete = max(s.Through, part.Through), part.Last
-	s.Read, s.Bytes = s.Read+uint64(part.Read), s.Bytes+int64(part.Deltas.Size())
+	s.Parts, s.Read, s.Bytes = s.Parts+1, s.Read+uint64(part.Read), s.Bytes+int64(part.Deltas.Size())
 	s.chunkBytes += part.Deltas.Size()
 	if s.SplitBytes += part.Deltas.Size(); s.Split.Key == "" {
 		s.SplitBytes = 0

@@ -64,6 +64,9 @@ type transferWorld struct {
 	// These say what else may happen.
 	retires, wipes bool
 
+	// parcels has the last that each depot has asked for or followed.
+	parcels map[int]*parcel
+
 	moments map[int][]feedPlace
 	still   bool // clients are writing, so the model is behind
 	quiet   bool // the power is about to be cut
@@ -283,12 +286,50 @@ func (w *transferWorld) nudgeBanned(d *Depot) {
 	nudges.Commit(0)
 }
 
+// A parcel is the parts of a state delta as one depot has received them, which others may take too.
+type parcel struct {
+	offer transfer.Offer
+	base  causal.Clock
+	parts []transfer.Part
+}
+
+// follow accepts another depot's parcel, once it has its base. It returns nil if there is none that will do.
+func (w *transferWorld) follow(i int) *transfer.IncomingDelta {
+	d, p := w.depots[i], w.parcels[w.any()]
+	if p == nil || w.still {
+		return nil
+	}
+	for _, b := range w.model {
+		if p.base.Covers(b.First) && !d.Whole().Covers(b.First) {
+			d.MustDeliver(b.Append(nil))
+		}
+	}
+	if whole := d.Whole(); !whole.CoversAll(p.base) || whole.CoversAll(p.offer.Clock) {
+		return nil
+	}
+	in, err := d.Transfers().BeginIncoming(d.Context(), d.Opts.Member, false)
+	Must(w.t, err)
+	in.Holders = []causal.MemberID{d.Opts.Member}
+	Must(w.t, in.Accept(d.Context(), p.offer))
+	if named, _, err := in.Named(); err != nil || len(named) > 0 || in.Offer.Full {
+		Must(w.t, errors.Join(err, in.Discard()))
+		return nil
+	}
+	w.parcels[i] = p
+	w.log("%d follows %v from %v", i, p.offer.Clock, p.base)
+	return in
+}
+
 // transfer is one connection.
 func (w *transferWorld) transfer(i int) {
 	d, name := w.depots[i], fmt.Sprint(i)
 	in := d.Transfers().Incoming()
+	if in == nil && w.IntN(2) == 0 {
+		in = w.follow(i)
+	}
 	fresh := in == nil
 	if fresh {
+		delete(w.parcels, i)
 		from := (i + 1 + w.IntN(len(w.depots)-1)) % len(w.depots)
 		var err error
 		in, err = d.Transfers().BeginIncoming(d.Context(), causal.MemberID(from+1), w.IntN(5) == 0)
@@ -302,12 +343,26 @@ func (w *transferWorld) transfer(i int) {
 		Must(w.t, w.depots[from].Transfers().DropSnapshot(name))
 		Must(w.t, w.depots[from].Transfers().TakeSnapshot(d.Context(), name))
 	}
-	if !in.Complete {
+	if in.Holders != nil {
+		left := w.parcels[i].parts[in.Parts:]
+		if len(left) == 0 && !in.Complete {
+			Must(w.t, in.Discard())
+			return
+		}
+		for _, part := range left[:min(len(left), 1+w.IntN(40))] {
+			if Must(w.t, in.Add(part)); w.IntN(5) == 0 {
+				w.local(i)
+			}
+		}
+	} else if !in.Complete {
 		snapshot, err := w.depots[in.Sender-1].Transfers().OpenSnapshot(name)
 		Must(w.t, err)
 		ask := in.Ask
 		if fresh {
-			Must(w.t, in.Accept(d.Context(), snapshot.Offer(ask)))
+			offer := snapshot.Offer(ask)
+			if Must(w.t, in.Accept(d.Context(), offer)); !in.Offer.Full {
+				w.parcels[i] = &parcel{offer: offer, base: in.Base()}
+			}
 			if !in.Offer.Clock.CoversAll(in.Offer.Watermark) {
 				w.fail("the offer would not parse: %v, %v", in.Offer.Clock, in.Offer.Watermark)
 			}
@@ -321,6 +376,14 @@ func (w *transferWorld) transfer(i int) {
 		left := 1 + w.IntN([]int{2, 6, 40}[w.IntN(3)])
 		err = snapshot.Send(ask, ask.Full, in.Passed, func(p transfer.Part) error {
 			w.log("  %d adds through %q", i, p.Through)
+			if kept := w.parcels[i]; kept != nil && len(kept.parts) == in.Parts {
+				c := p.Deltas
+				p.Deltas.Shapes, p.Deltas.Numbers = slices.Clone(c.Shapes), slices.Clone(c.Numbers)
+				p.Deltas.Values = slices.Clone(c.Values)
+				kept.parts = append(kept.parts, p)
+			} else { // a restart has lost some
+				delete(w.parcels, i)
+			}
 			if err := in.Add(p); err != nil {
 				return err
 			}
@@ -350,6 +413,9 @@ func (w *transferWorld) transfer(i int) {
 			w.fail("install at %d: %v", i, err)
 		}
 		w.reached[fmt.Sprint("installs, full=", in.Offer.Full)]++
+		if in.Holders != nil {
+			w.reached["installs of another's parcel"]++
+		}
 		w.log("%d installs, to %v", i, d.Whole())
 		if w.check(i); w.IntN(4) == 0 {
 			w.restart(i)
@@ -613,6 +679,7 @@ func (w *transferWorld) fail(format string, args ...any) {
 func newTransferWorld(t *rapid.T, reached map[string]int) *transferWorld {
 	w := &transferWorld{
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rapid.Uint64().Draw(t, "seed"))), t: t, reached: reached,
+		parcels: map[int]*parcel{},
 		moments: map[int][]feedPlace{}, contexts: map[string][]causal.Context{}, docs: map[string]*documenttest.History{},
 	}
 	w.rash, w.blind = []int{0, 0, 10, 50}[w.IntN(4)], []int{5, 30, 70}[w.IntN(3)]

@@ -27,11 +27,13 @@ var reencoders = map[byte]func([]byte) ([]byte, error){
 		full, named, err := parseAcceptance(b)
 		return appendAcceptance(nil, full, named), err
 	},
-	wire.KindOffer: reencodeOffer(format.Current), onLink3 + wire.KindOffer: reencodeOffer(format.Previous),
+	wire.KindShare:            func(b []byte) ([]byte, error) { q, err := parseShareRequest(b); return q.append(nil), err },
+	ofParcel + wire.KindOffer: func(b []byte) ([]byte, error) { l, err := parseLabel(b); return l.append(nil), err },
+	wire.KindOffer:            reencodeOffer(format.Current), onLink3 + wire.KindOffer: reencodeOffer(format.Previous),
 	wire.KindPart: reencodePart(format.Current), onLink3 + wire.KindPart: reencodePart(format.Previous),
 }
 
-const onLink3 = 128
+const ofParcel, onLink3 = 64, 128
 
 func reencodeOffer(link int) func([]byte) ([]byte, error) {
 	return func(b []byte) ([]byte, error) { o, err := parseOffer(b, link); return appendOffer(nil, o, link), err }
@@ -95,7 +97,11 @@ func samples() map[byte][]byte {
 		Deltas:  causal.Columns{Shapes: bytes.Repeat([]byte("shapes"), 20), Numbers: []byte("numbers")},
 		Through: "k", Last: true, Read: 2, Sent: 1, Conflicts: []string{"j", "k"},
 	}
+	shared := label{offer, 3, lower}
+	shared.offer.Full = false
 	return map[byte][]byte{
+		wire.KindShare: shareRequest{"s", 2, 3, clock, true}.append(nil), ofParcel + wire.KindOffer: shared.append(nil),
+
 		wire.KindMessage: n.Append(nil, new(abridge.Abridger)),
 		wire.KindAsk:     appendAsk(nil, replica.Ask{Clock: clock, Full: true}, "after"),
 		wire.KindProceed: appendAcceptance(nil, true, []string{"k", "l"}),

@@ -44,6 +44,8 @@ type Host interface {
 	// Call connects to a member, and sends it a request. hangUp must be called.
 	Call(ctx context.Context, to causal.MemberID, kind byte, request []byte) (conn *transport.Conn, hangUp func(), err error)
 	HasLinkOtherThan(causal.MemberID) bool
+	// InReach reports whether there is a route to a member.
+	InReach(causal.MemberID) bool
 	// Shunned reports whether a member is removed, or is said to be.
 	Shunned(causal.MemberID) bool
 	// ExpectsAny reports whether the links may bring any of some edits that the replica lacks.
@@ -76,6 +78,13 @@ type Receiver struct {
 	mu sync.Mutex
 	// offered is the incoming delta's clock, and delivered what earlier ones and their spools have brought.
 	offered, delivered causal.Clock
+
+	// parcel is the latest that followers may read, and filling the one that Receive adds to, or nil.
+	parcel  atomic.Pointer[parcel]
+	filling *parcel
+	shares  shares
+	// seeking says that a parcel may soon begin, and unfit that this member's line is too thin to pass one on.
+	seeking, unfit atomic.Bool
 
 	senders  *progress.Senders
 	watchdog *watchdog
@@ -148,13 +157,15 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 	var err error
 	incoming := r.Replica.Transfers().Incoming()
 	if incoming == nil {
-		incoming, in, err = r.beginTransfer(ctx, start)
+		incoming, in, err = r.begin(ctx, start)
 		r.noteNoRoom(err)
 	}
 	if err == nil {
 		start.Peer = incoming.Sender
 		err = r.finishTransfer(ctx, incoming, in)
+		r.shares.ended(incoming, err)
 	}
+	r.endParcel()
 	if r.shown.Store(nil); err != nil {
 		r.Logger.Debug("no state delta", "from", r.name(start.Peer), "error", err)
 	}
@@ -169,24 +180,25 @@ func (r *Receiver) Receive(ctx context.Context, start protocol.StartDelta) {
 func (r *Receiver) name(id causal.MemberID) string { return r.Replica.Roster().Name(id) }
 
 // beginTransfer asks a peer for a state delta, and accepts its offer.
-func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta) (*replica.IncomingDelta, *inbound, error) {
+func (r *Receiver) beginTransfer(
+	ctx context.Context, start protocol.StartDelta,
+) (_ *replica.IncomingDelta, _ *inbound, offer replica.Offer, _ error) {
 	peer, kind := start.Peer, wire.KindTransfer
 	if start.Full {
 		kind = wire.KindResync
 	}
 	in, err := r.callSender(ctx, peer, kind, "")
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, offer, err
 	}
 	incoming, err := r.Replica.Transfers().BeginIncoming(ctx, peer, start.Full)
 	if err != nil {
 		in.hangUp()
-		return nil, nil, err
+		return nil, nil, offer, err
 	}
 	incoming.Ask.TakeHoles = start.TakeHoles
 	r.host.Step(protocol.DeltaAsked{Sender: peer})
 	r.follow(in.Conn, 0)
-	var offer replica.Offer
 	if err = in.ask(incoming.Ask, ""); err == nil {
 		// Either may have gained another branch since their link began, and a state delta would hide that.
 		err = r.Guard.MeetSender(ctx, in.Conn, func(senderHas causal.Clock) error {
@@ -203,10 +215,10 @@ func (r *Receiver) beginTransfer(ctx context.Context, start protocol.StartDelta)
 	}
 	if err != nil {
 		in.hangUp()
-		return nil, nil, errors.Join(err, incoming.Discard())
+		return nil, nil, offer, errors.Join(err, incoming.Discard())
 	}
 	r.Logger.Info("receiving a state delta", "from", r.name(peer), "full", offer.Full, "bytes", offer.Bytes, "holes", len(offer.Holes))
-	return incoming, in, nil
+	return incoming, in, offer, nil
 }
 
 // accept begins to spool before it takes an offer. That takes several syncs, and a short log may turn over meanwhile.
@@ -351,7 +363,7 @@ func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingD
 		if !errors.As(err, new(connError)) || errors.Is(err, wire.RefusedGone) {
 			return nil, err
 		}
-		if r.senderLeft() {
+		if r.senderLeft() && !r.passHolder(incoming) {
 			return nil, errTooSlow
 		}
 		if r.host.Shunned(incoming.Sender) {
@@ -373,6 +385,9 @@ func (r *Receiver) fillIncoming(ctx context.Context, incoming *replica.IncomingD
 }
 
 func (r *Receiver) resumeTransfer(ctx context.Context, incoming *replica.IncomingDelta) (*inbound, error) {
+	if incoming.Holders != nil {
+		return r.resumeParcel(ctx, incoming)
+	}
 	in, err := r.callSender(ctx, incoming.Sender, wire.KindTransfer, incoming.Offer.Snapshot)
 	if err != nil {
 		return nil, connError{err}
@@ -412,16 +427,23 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 		return err
 	} else if !enough && !incoming.Offer.Full {
 		return errors.New("damage has taken the list of keys that it must name")
+	} else if incoming.Holders != nil && (len(named) > 0 || incoming.Offer.Full) {
+		return errNoUse
 	}
 	if err := in.Send(wire.KindProceed, appendAcceptance(nil, incoming.Offer.Full, named)); err != nil {
 		return connError{err}
 	}
 	for counted := uint64(0); !incoming.Complete; {
 		r.shown.Store(&Progress{kind, incoming.Sender, incoming.Read, incoming.Offer.Records})
-		part, err := in.receivePart()
+		frames, err := receiveFrames(in.Conn)
+		if err != nil {
+			return connError{err}
+		}
+		part, err := in.coder.parse(frames)
 		if err != nil {
 			return err
 		}
+		r.filling.add(frames, part.Last)
 		if err := incoming.Add(part); err != nil {
 			return err
 		}
@@ -431,12 +453,4 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 		counted = received
 	}
 	return nil
-}
-
-func (in *inbound) receivePart() (replica.Part, error) {
-	frames, err := receiveFrames(in.Conn)
-	if err != nil {
-		return replica.Part{}, connError{err}
-	}
-	return in.coder.parse(frames)
 }

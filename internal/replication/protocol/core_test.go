@@ -123,7 +123,7 @@ func TestTwoNeighboursWhoseCallsHangDoNotTakeTurnsAtBeingAskedFirst(t *testing.T
 		r.pass(10 * r.Round)
 		r.step(DeltaEnded{Sender: r.deltas[i].Peer, Failed: true, Speed: math.Inf(1)})
 	}
-	if len(r.deltas) != 3 || r.deltas[2] != (StartDelta{Peer: 4, Full: true}) {
+	if len(r.deltas) != 3 || !reflect.DeepEqual(r.deltas[2], StartDelta{Peer: 4, Full: true}) {
 		t.Errorf("it asked %v", r.deltas)
 	}
 }

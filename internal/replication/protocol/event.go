@@ -159,6 +159,11 @@ type StartDelta struct {
 	Full bool
 	// TakeHoles asks for it even if the peer has holes that it cannot repair.
 	TakeHoles bool
+	// Side has the members that were cut off from the Peer together with this one, in order, if they are enough to share
+	// a state delta. Edits is how many the Peer has for this member, and Thin says that this one's line is.
+	Side  []causal.MemberID
+	Edits uint64
+	Thin  bool
 }
 
 // Outbound is what one link's writer must do.

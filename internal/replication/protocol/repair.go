@@ -133,6 +133,9 @@ func (r *repair) start(clock causal.Clock) {
 	}
 	best := r.fullest(sources[0], sources)
 	r.startDelta(best.peer, r.mustTakeHoles(clock, best, all))
+	if start := c.ready.StartDelta; !start.Full && !start.TakeHoles {
+		start.Side, start.Edits, start.Thin = c.sideAgainst(best.link), best.edits, c.outlet.thin()
+	}
 }
 
 // helps reports whether a peer has some of the wanted edits that a clock lacks.

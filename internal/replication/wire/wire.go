@@ -56,6 +56,8 @@ const (
 	KindJudge       // some heads, and what the peer finds of each
 	KindQuestion    // a member, the hops left, and a question for it on behalf of an edge. KindDone brings the answer
 	KindService     // a call of package peercall
+	KindShare       // from level 4: a request for the parts of the state delta that the peer is receiving
+	KindVouch       // from level 4: the heads of such a state delta, for a peer that has them to compare its own
 )
 
 // FrameBytesMax holds the largest batch, with its contexts.

@@ -138,6 +138,32 @@ func SlowTransfers(seed uint64) *Schedule {
 	return p.Schedule
 }
 
+// Sides returns a schedule of a seed in which a split outlasts the logs, and leaves enough members on one side or both
+// to share a state delta. The other faults fall around its heal.
+func Sides(seed uint64) *Schedule {
+	p := planner{Rand: rand.New(rand.NewPCG(seed, 67))}
+	p.Schedule = &Schedule{
+		Seed: seed,
+		Config: sim.Config{
+			Members: oneOf(p.Rand, 6, 8), Round: time.Second, Retention: oneOf(p.Rand, 20*time.Second, 168*time.Hour),
+			LogLimit: wal.LimitMin, Memory: 4 << 20, RepairRate: 4 * slowRate,
+		},
+		Load:   Load{Pause: 150 * time.Millisecond, Keys: 30, Noise: 600, Padding: 8 << 10},
+		Length: 35 * time.Second,
+	}
+	const split, heal = 2 * time.Second, 16 * time.Second
+	order, few := p.Perm(p.Config.Members), oneOf(p.Rand, 1, 2, p.Config.Members-4)
+	for _, a := range order[:few] {
+		for _, b := range order[few:] {
+			p.cutFor(split, heal-split, who(a), who(b))
+		}
+	}
+	for range p.IntN(6) {
+		oneOf(p.Rand, slices.Concat(faults, transferFaults)...)(&p, p.between(heal-time.Second, heal+8*time.Second))
+	}
+	return p.Schedule
+}
+
 // WideRecords returns a schedule of a seed in which large values pile up under a few keys,
 // so that records are stored, read and sent in pieces (R19).
 func WideRecords(seed uint64) *Schedule {

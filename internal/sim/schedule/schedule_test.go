@@ -37,6 +37,10 @@ func TestSchedulesOfSlowTransfers(t *testing.T) {
 	playMany(t, schedule.SlowTransfers, (*schedules+4)/5, schedule.StateDelta, schedule.Resume, schedule.IncomingAcrossRestart, schedule.Spool)
 }
 
+func TestSchedulesOfSides(t *testing.T) {
+	playMany(t, schedule.Sides, (*schedules+7)/8, schedule.SharedDelta, schedule.Resume)
+}
+
 func TestSchedulesOfUnevenMembers(t *testing.T) {
 	playMany(t, schedule.UnevenMembers, (*schedules+2)/3, schedule.Replay, schedule.StateDelta, schedule.FullResync)
 }

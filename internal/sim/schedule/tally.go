@@ -34,6 +34,9 @@ const (
 	// Any schedule may reach this, and those of documents and of wide records often do.
 	LackedStable Path = "writes refused by a member that lacked stable edits"
 
+	// The schedules of Sides often reach this.
+	SharedDelta Path = "schedules in which a state delta was shared"
+
 	// Only the schedules of SplitRecords reach this.
 	SplitAmbush Path = "transfers struck with a record split across chunks"
 
@@ -101,7 +104,7 @@ func (t Tally) Add(other Tally) {
 
 func (t Tally) String() string {
 	var b strings.Builder
-	for _, path := range append(slices.Clip(Paths), NewDictionary, DroppedDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, Escrow, LifeRecovered, ExactDocument, QueryCompared, IndexBuilding, LackedStable, slowestConvergence) {
+	for _, path := range append(slices.Clip(Paths), NewDictionary, DroppedDictionary, Damaged, RangeRepair, NoGoodCopy, LongRead, SharedDelta, SplitAmbush, Swept, SweptContext, Reopened, Vouched, Floor, Baseline, Exception, StampBan, OtherBaseline, Fork, Escrow, LifeRecovered, ExactDocument, QueryCompared, IndexBuilding, LackedStable, slowestConvergence) {
 		fmt.Fprintf(&b, "%9d %s\n", t[path], path)
 	}
 	return b.String()
@@ -119,6 +122,9 @@ func (p *play) noteExpiries() {
 }
 
 func (p *play) countRepairs() {
+	if p.Said("sharing a state delta") {
+		p.reached[SharedDelta] = 1
+	}
 	for _, n := range p.nodes {
 		s := n.Status()
 		p.reached[Replay] += int(s.Repair.Replays)
