@@ -166,9 +166,9 @@ func TestMembersRejoinSeveralThatAreFed(t *testing.T) {
 		t.Fatal(err)
 	}
 	const small = "bench rejoin --records 5000 --rate 500 --own-rate 50 --warmup 0s --duration 2s --after 20s --memory 32MiB --no-pin --patience 1m"
-	out, err := lab(t, small+" --relays 1 --returning 2", "--depot", binary, "--dir", t.TempDir())
+	out, err := lab(t, small+" --relays 1 --returning 2 --documents --index", "--depot", binary, "--dir", t.TempDir())
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	wantFigures(t, out, "taken_in back_to_current_after_2s")
+	wantFigures(t, out, "taken_in back_to_current_after_2s slowest_query")
 }

@@ -144,6 +144,22 @@ func verifyIndex(ctx context.Context, member *client.Client, field, prefix strin
 	return err
 }
 
+// longestUnanswered asks each of a member's indexes for an empty range, again and again until ctx ends.
+// It returns the longest time that one of them went without an answer.
+func (x Extras) longestUnanswered(ctx context.Context, member *client.Client, prefix string) (longest time.Duration) {
+	for load.Sleep(ctx, refillPoll) == nil {
+		for _, field := range records.IndexedFields[:x.Indexes] {
+			where := client.Where{"/" + field: client.Is{"$lt": -1}}
+			search, began := client.Search{Prefix: prefix, Index: records.IndexName(field), Where: where}, time.Now()
+			for _, err := member.Count(ctx, search); err != nil && load.Sleep(ctx, refillPoll) == nil; {
+				_, err = member.Count(ctx, search)
+			}
+			longest = max(longest, time.Since(began))
+		}
+	}
+	return longest
+}
+
 // valuesOf returns all those of a field, even in a conflict.
 func valuesOf(d client.Document, field string) (values []json.RawMessage) {
 	var fields map[string]json.RawMessage

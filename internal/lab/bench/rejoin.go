@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"depotledger.example/depot/client"
@@ -40,6 +41,8 @@ type rejoiner struct {
 	// These run from its return until it was current.
 	took, cpu    time.Duration
 	edits, bytes int64
+	// unanswered is the longest wait for a query, from its return until the load ended.
+	unanswered time.Duration
 }
 
 // Measure runs the benchmark.
@@ -111,7 +114,9 @@ func (b Rejoin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		addDelays(sheet, "shown", timesOf(shown).Millis)
 	}
 	peak.add(sheet, sender, "", away)
-	addReturns(sheet, rejoiners, sender)
+	if addReturns(sheet, rejoiners, sender); b.extras().Indexes > 0 {
+		sheet.Add("slowest_query", float64(last.unanswered.Milliseconds()), "ms, since the return")
+	}
 	return sheet, nil
 }
 
@@ -177,6 +182,11 @@ func (b Rejoin) play(ctx context.Context, r *rig, j *rejoiner, all []*rejoiner) 
 				return err
 			}
 		}
+		querying, stop := context.WithTimeout(ctx, r.plan.End()-r.plan.Now())
+		defer stop()
+		var queries sync.WaitGroup
+		defer queries.Wait()
+		queries.Go(func() { j.unanswered = b.extras().longestUnanswered(querying, j.client, r.plan.Sample.Prefix()) })
 		for r.plan.Now() < r.plan.End() {
 			fed, err := r.clients[0].Status(ctx)
 			if err := errors.Join(err, load.Sleep(ctx, 2*r.RoundTrip+refillPoll)); err != nil {
