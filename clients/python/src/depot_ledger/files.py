@@ -59,7 +59,7 @@ class FileCalls(AccessCalls):
 
     # These are the client's.
     _write: Callable[..., Written]
-    _scan: Callable[[str, str, str], Iterator[Json]]
+    _scan: Callable[[str, str, str, int | None], Iterator[Json]]
     batch: Callable[..., list[Written]]
 
     def put_file(
@@ -130,11 +130,11 @@ class FileCalls(AccessCalls):
         return _parse_item(self._transport.call("GET", _file_path(key) + "&meta=true")[0])
 
     def scan_files(
-        self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int = 100
+        self, prefix: str = "", *, after: str = "", conflicts: bool = False, page_size: int | None = None
     ) -> Iterator[FileItem]:
         """Yields the records of files as :meth:`scan` does values."""
-        chosen = urlencode({"prefix": prefix, "conflicts": "true" if conflicts else "false", "limit": page_size})
-        return map(_parse_item, self._scan("files", after, chosen))
+        chosen = urlencode({"prefix": prefix, "conflicts": "true" if conflicts else "false"})
+        return map(_parse_item, self._scan("files", after, chosen, page_size))
 
     def delete_file(self, key: str, context: str, **options: Any) -> Written:
         """Removes exactly the files that the context had seen."""
