@@ -32,3 +32,15 @@ One member on one core of an idle EPYC, 100,000 documents, 9,000 connections, 15
 | Serve the newest first, and drop a call that has waited 500 ms | An earlier trial kept half of the capacity. Each dropped caller connects again. |
 | Refuse by the age of the oldest call | Not built. At 4 times the load, 250 ms of arrivals are a second of work before the first refusal. |
 | Refuse beyond a fixed length | Not built. A length that suits dear calls refuses a program with a thousand patient connections and a wait of 70 ms. |
+
+## Again, with cheaper calls
+
+One run each on a machine with a load of 100, with 12 s of overload. The new build has [its own HTTP](own-http.md), and [a queue for each token's writes](hot-record-bursts.md).
+
+| offered | edits that succeed, of capacity: as above | now | calls that timed out: as above | now |
+| --- | --- | --- | --- | --- |
+| 1.2 times | 74% | 90% | 767 | 0 |
+| 2 times | 65% | 66% | 0 | 0 |
+| 4 times | 25% | 69% | 9,852 | 422 |
+
+**80% is still missed at 2 and 4 times.** At 4 times, the refusals' writes took 18% of the core, their reads 7%, and all else about them 3%.

@@ -196,8 +196,6 @@ func Serve(ctx context.Context, ln net.Listener, h Handler, opts Options) error 
 	l := limitsFor(opts.Memory)
 	problem, _ := problemOf(overloaded.with("too many requests with large headers are in progress"))
 	noTurn, _ := json.Marshal(problem)
-	problem, _ = problemOf(errShed)
-	shed, _ := json.Marshal(problem)
 	return admission.Server{
 		Handler:         h,
 		Scheduler:       opts.Scheduler,
@@ -207,7 +205,7 @@ func Serve(ctx context.Context, ln net.Listener, h Handler, opts Options) error 
 		Lobby:           l.lobby,
 		LargeHeaders:    l.largeHeaders,
 		NoTurn:          noTurn,
-		Shed:            shed,
+		Shed:            shedProblem,
 		Logger:          opts.logger(),
 	}.Serve(ctx, ln)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"math"
 	"net/http"
 	"slices"
@@ -142,6 +143,27 @@ func guarded(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/v1/"
 
 var errShed = overloaded.with("more calls are coming than this site can answer")
 
+// shedProblem is errShed as a document.
+var shedProblem = func() []byte {
+	p, _ := problemOf(errShed)
+	text, _ := json.Marshal(p)
+	return append(text, '\n')
+}()
+
+// shed refuses a call as cheaply as it can, since refusals may outnumber calls. It leaves a small body for the server
+// to pass over: to close the connection would bring a new one, which costs more than the call would have.
+func (c *call) shed() error {
+	if c.r.ContentLength < 0 || c.r.ContentLength > freeBytes || c.mayBeRepeat() {
+		return errShed
+	}
+	c.CountShed()
+	c.setType(problemType)
+	c.w.Header().Set("Retry-After", "1")
+	c.w.WriteHeader(http.StatusServiceUnavailable)
+	c.w.Write(shedProblem)
+	return nil
+}
+
 func (s *server) CountShed() { s.metrics.CountError(string(overloaded)) }
 
 func (c *call) dispatch() error {
@@ -155,7 +177,7 @@ func (c *call) dispatch() error {
 		}
 	}
 	if admission.Shed(c.r) && !c.operatorRevokes() {
-		return errShed
+		return c.shed()
 	}
 	if !guarded(c.r) && c.r.ContentLength != 0 { // or the server would read a stranger's body first
 		c.w.Header().Set("Connection", "close")

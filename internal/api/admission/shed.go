@@ -13,7 +13,7 @@ import (
 // An edit is a read and then a write. Reads are refused first, since refusing the write would waste its read.
 const (
 	readBacklogMax  = 200 * time.Millisecond
-	writeBacklogMax = 600 * time.Millisecond
+	writeBacklogMax = 300 * time.Millisecond
 )
 
 // Shed reports whether the request should be refused at once, because of the calls that wait before it.

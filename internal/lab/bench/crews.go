@@ -78,7 +78,7 @@ func (b CrewsFirst) scenes(r *rig, s *scene.Stage) (beside scene.Scene, stream *
 		"readers": &scene.Readers{Stage: s, Kinds: b.Readers, Documents: b.Documents},
 		"batches": &scene.Batches{Stage: s, Name: "bulk", To: s.Client, Size: 1000, Rate: scene.FlatOut},
 		"peers":   &dam{Stage: s, rig: r, hold: b.Hold},
-		"hot":     &scene.Hot{Stage: s},
+		"hot":     &scene.Hot{Stage: s, ClusterDir: r.Dir + "/cluster"},
 		"calls": &scene.Flood{
 			Stage: s, Connections: b.Connections, Factor: b.Factor, Patience: b.GiveUp, ClusterDir: r.Dir + "/cluster",
 		},

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/load"
 )
 
@@ -23,7 +25,9 @@ const (
 // A Hot record is read and saved by many at once, in a burst, and then at a rate that the member had no trouble with.
 type Hot struct {
 	*Stage
+	ClusterDir string // from which its token is made
 
+	editors      *client.Client
 	made, failed atomic.Int64
 	mu           sync.Mutex
 	burstEnd     time.Duration
@@ -33,14 +37,21 @@ type Hot struct {
 
 // Play makes the burst, beside the steady edits.
 func (h *Hot) Play(ctx context.Context) error {
+	token, err := h.Cluster.Depot(ctx, "token", "create", "--cluster", h.ClusterDir, "--rights", "read,write")
+	if err != nil {
+		return err
+	} else if h.editors, err = client.New(h.Member.URL, client.Options{Token: strings.TrimSpace(string(token))}); err != nil {
+		return err
+	}
+	h.Cleanup(h.editors.Close)
 	began := h.Plan.Now()
 	if h.burstEnd = began + hotBurst; h.burstEnd+hotPatience > h.Plan.End() {
 		return errors.New("the load would end before the record could recover\ntry: a longer --duration")
 	}
-	var editors sync.WaitGroup
-	defer editors.Wait()
+	var edits sync.WaitGroup
+	defer edits.Wait()
 	for range hotEditors {
-		editors.Go(func() {
+		edits.Go(func() {
 			for ctx.Err() == nil && h.Plan.Now() < h.burstEnd {
 				h.edit(ctx)
 			}
@@ -50,7 +61,7 @@ func (h *Hot) Play(ctx context.Context) error {
 		if err := load.Sleep(ctx, due-h.Plan.Now()); err != nil {
 			return err
 		}
-		editors.Go(func() { h.edit(ctx) })
+		edits.Go(func() { h.edit(ctx) })
 	}
 	return ctx.Err()
 }
@@ -59,9 +70,9 @@ func (h *Hot) edit(ctx context.Context) {
 	due := h.Plan.Now()
 	ctx, cancel := context.WithTimeout(ctx, hotPatience)
 	defer cancel()
-	item, err := h.Client.Get(ctx, hotKey)
+	item, err := h.editors.Get(ctx, hotKey)
 	if err == nil {
-		_, err = h.Client.Put(ctx, hotKey, fmt.Appendf(nil, "%250d", due), item.Context)
+		_, err = h.editors.Put(ctx, hotKey, fmt.Appendf(nil, "%250d", due), item.Context)
 	}
 	if err == nil {
 		h.made.Add(1)
