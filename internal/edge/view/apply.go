@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -41,7 +42,7 @@ func (p *pull) apply(c wire.Commit) error {
 	before, after := st.Outbox.Streams, tx.State().Outbox.Streams
 	receipted := !maps.Equal(before, after)
 	for _, key := range keys {
-		storeChanges(&tx.Batch, tables, key, byKey[key])
+		storeChanges(&tx.Batch, tables, &p.large, key, byKey[key])
 		if !receipted || !echoes(tables, key, byKey[key], before, after) {
 			tx.Changed = append(tx.Changed, key)
 		}
@@ -67,7 +68,7 @@ func (p *pull) apply(c wire.Commit) error {
 }
 
 // storeChanges adds one key's changes to a batch.
-func storeChanges(b *db.Batch, tables local.Tables, key string, changes wire.Changes) {
+func storeChanges(b *db.Batch, tables local.Tables, large *largeRecords, key string, changes wire.Changes) {
 	if slices.ContainsFunc(changes, wire.Change.Inherits) {
 		view, _ := tables.View(key) // a record in a hole is sent again
 		for i := range changes {
@@ -75,9 +76,13 @@ func storeChanges(b *db.Batch, tables local.Tables, key string, changes wire.Cha
 			view = changes[i].Apply(view)
 		}
 	}
-	if rand.N(foldEvery) < len(changes) {
+	// The lot by size is drawn in two steps. The first goes by what the record is known to have, and needs no read.
+	allowance, known := foldAllowance(changes), large.atLeast(key, changes)
+	if rand.N(foldEvery) < len(changes) && rand.N(known+1) < allowance {
 		// A record that cannot be read is in a hole, which the next comparison repairs.
-		if view, err := tables.View(key); err == nil && rand.N(len(key)+overlay.Bytes(view)+1) < foldAllowance(changes) {
+		view, err := tables.View(key)
+		bytes := len(key) + overlay.Bytes(view)
+		if large.note(key, bytes); err == nil && rand.N(bytes+1) < max(allowance, known) {
 			b.Put(local.ViewTable.Key(key), overlay.EncodeRecord(overlay.Shrink(overlay.Changed(view, changes))))
 			return
 		}
@@ -89,6 +94,31 @@ func storeChanges(b *db.Batch, tables local.Tables, key string, changes wire.Cha
 			b.Merge(local.ViewTable.Key(key), change.Append(nil))
 		}
 	}
+}
+
+// largeRecords has the sizes of the large records that have lately been read, and have only grown since. Without it,
+// a set that gains one element at a time would be read whole for one addition in foldEvery.
+type largeRecords map[string]int
+
+// largeRecordsMax is far more than the large sets that grow at once.
+const largeRecordsMax = 1024
+
+func (l *largeRecords) note(key string, bytes int) {
+	if bytes <= foldEvery*foldBytes {
+		delete(*l, key)
+		return
+	} else if *l == nil || len(*l) >= largeRecordsMax {
+		*l = largeRecords{}
+	}
+	(*l)[strings.Clone(key)] = bytes
+}
+
+// atLeast returns a size that a record will have after some changes, or zero.
+func (l *largeRecords) atLeast(key string, changes wire.Changes) int {
+	if slices.ContainsFunc(changes, func(c wire.Change) bool { return c.Whole || len(c.Removes)+len(c.Cuts) > 0 }) {
+		delete(*l, key)
+	}
+	return (*l)[key]
 }
 
 // foldAllowance returns the size of record that some changes pay for rewriting. Large ones pay for more, or what they

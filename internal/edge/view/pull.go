@@ -37,6 +37,7 @@ type Puller struct {
 	delivered atomic.Uint64
 	// These are used by one pull at a time.
 	search     search
+	large      largeRecords
 	skipReplay bool // the next pull is to compare, though it could resume
 }
 
