@@ -250,6 +250,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Avoid as a relay a neighbour that keeps failing](flapping.md) | 2027-01-10 | In force |
 | [Send a large value on one link at a time](large-values.md) | 2027-01-10 | In force |
 | [Add to a set without reading it](big-sets.md) | 2027-01-10 | In force |
+| [Do not take a slow disk for a slow line](slow-disks.md) | 2027-01-10 | In force |
 | [Read requests and frame answers ourselves](own-http.md) | 2027-01-10 | In force |
 | [Let a crowded record's writes go before its reads](hot-record-bursts.md) | 2027-01-10 | In force |
 | [An import remembers the lines that it has saved](import-progress.md) | 2027-01-10 | In force |

@@ -39,3 +39,8 @@ A read, a watch's event, a removal, the first addition after one, and any additi
 | Keep the merged document, and add to it | It takes 14 MB for each full set, and every step of a draft goes through all its versions. |
 | Catch up by the tree's marks, as [hot records](hot-records.md) do | Any flush or compaction ends a mark, and a loaded member has several a second. |
 | Fold a set's stable versions into one | A context names versions, so a removal with an older one would no longer find its element. |
+
+## At an edge
+
+An edge that held a growing set fell minutes behind, with all its other keys. It read the whole record for one change in eight, only to find it too large to rewrite. It now remembers the size of a record that only grows, and draws that lot first.
+With 50,000 additions at two members, it then showed them all within 5 s of the last. Tablets have not been tried with such a set.

@@ -48,3 +48,8 @@ Two writes for each read was our second. That drains a queue of 64, and not one 
 | Queue calls by key in the scheduler | It cannot tell a dear call from a cheap one before it has run, and does not see the keys of a batch. |
 | Give one merge to all the reads that wait | They would all see the same moment, and so each leave a sibling. |
 | Always let writes go first | Increments need no read, and a storm of them would shut out readers. |
+
+## With clients that retry
+
+In `depot-lab bench crews hot`, 2,000 Go clients read the record at one moment, and retry each refusal for 5 s. On a machine with a load of over 100 it recovered after 3.4, 4.2 and 4.3 s, and in two runs that reached the limit of 1,024 siblings after 9.4 s and not within 11.
+**The crews' p99 rose from under 100 ms to 700 to 1,600,** with a token of their own. They share the lab's process with those clients, and we have not shown whose delay it is. A record that wide is folded from a thousand changes at each call.

@@ -80,6 +80,5 @@ Milliseconds for each call, in one run on the same machine, with the client's ow
 | that batch, seen by a watch | 41 | 102 | 89 | |
 | query 5,000 documents | 148 (60) | 224 (84) | 528 (398) | 321 |
 | scan 10,000 documents | 310 (126) | 451 (160) | 1,235 (831) | |
-| the same, with later pages of 1,000 | SCANGO | SCANPY | SCANJS | |
 
-A scan was the worst gap, since it took a hundred round trips. A query still does. Go's client reads a large value slowest, in `encoding/json`.
+A scan was the worst gap, since it took a hundred round trips. Its later pages now have 1,000 keys. The machine was by then too busy to time that: the clients' own time went from 126, 160 and 831 ms to 146, 122 and 637, while their other calls' rose. A query still has pages of 100. Go's client reads a large value slowest, in `encoding/json`.

@@ -10,7 +10,7 @@ Offered 1.2 to 4 times its capacity by clients that give up after a second, a me
 
 The scheduler measures how fast its queue of calls moves, in windows of 50 ms, and so predicts a new call's wait from the calls that are ahead of it. Tokens take turns, so a crew beside a script has few ahead. Under 256 are no backlog, whatever the host's pauses.
 
-- A read that would wait 200 ms is refused on arrival, and any other call at 600 ms. An edit is a read and a write, so refusing the read wastes nothing.
+- A read that would wait 200 ms is refused on arrival, and any other call at 600 ms ([now 300](#a-flood-of-writes-alone)). An edit is a read and a write, so refusing the read wastes nothing.
 - A plain `GET` gets a prepared answer, without `net/http`, and keeps its connection. Any request that might have a body goes through `net/http`, which alone judges framing.
 
 ## The figures
@@ -44,3 +44,16 @@ One run each on a machine with a load of 100, with 12 s of overload. The new bui
 | 4 times | 25% | 69% | 9,852 | 422 |
 
 **80% is still missed at 2 and 4 times.** At 4 times, the refusals' writes took 18% of the core, their reads 7%, and all else about them 3%.
+
+## A flood of writes alone
+
+Saves with no read before them still collapsed, which `depot-lab bench crews calls --give-up 1s` showed. Each refusal closed its connection, and a write that was let in after a wait of 600 ms was seldom answered within the second.
+A small write that is shed now keeps its connection, gets a prepared answer, and is shed from 300 ms.
+
+| offered, 6,000 connections, one run | saves that succeed, of capacity: before | with the connection kept | and shed from 200 ms |
+| --- | --- | --- | --- |
+| 1.2 times | not run | not run | 66% |
+| 2 times | 3 to 5% | 7% | 35% |
+| 4 times | not run | not run | 14% |
+
+We kept 300 ms, so that reads are still refused first, and have not measured that. **This is not cured.** Refusing such a save costs about half of making it, so at twice the capacity the refusals alone could fill the core.
