@@ -33,6 +33,7 @@ Each peer has its own window. Several that share one thin line each add a packet
 - A restore of every member, done as the runbook says, left all the bytes in the folders that were set aside. A new data folder now takes over `files/` from there.
 - A keeper with no room made an empty copy for each file that it lacked, until edits had no room either. It now makes none, and looks again when it has room.
 - A file could not be read between a change of keepers and its move. A declaration now lists its `former` members, whom a read asks last. Deleting a declaration leaves no such list.
+- An upload that was damaged on the disk was saved, and could never be read. A save now reads it again, while its sender still has a good copy.
 - `--accept-stale-data` after a restore did not begin the wait of deleted files again.
 
 ## Left for edges

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -67,6 +69,20 @@ func TestAPieceThatDoesNotFitChangesNothing(t *testing.T) {
 	d.do("GET", uploadPath+"u", "").received(4)
 	d.do("DELETE", uploadPath+"u", "").is(204)
 	d.upload("u", "other", 0, 5).received(5)
+}
+
+func TestAnUploadThatTheDiskHasDamagedIsNotSaved(t *testing.T) {
+	d := keeping(t)
+	d.do("PUT", uploadPath+"u", "photo").received(5)
+	states, _ := filepath.Glob(filepath.Join(d.data(), "files/uploads/*.json"))
+	path := strings.TrimSuffix(states[0], ".json")
+	stored, err := os.ReadFile(path)
+	d.must(err)
+	d.must(os.WriteFile(path, bytes.Replace(stored, []byte("photo"), []byte("phota"), 1), 0o600))
+	d.do("POST", "/v1/batch", batchOf(putFileOp("k", "u"))).refused(409, uploadMismatch)
+	d.do("PUT", uploadPath+"u", "photo").received(5)
+	d.do("POST", "/v1/batch", batchOf(putFileOp("k", "u"))).is(200)
+	d.getFile("k").gives(200, "photo")
 }
 
 func TestARefusedBatchLeavesItsUploadsAndARetriedOneSavesThemOnce(t *testing.T) {

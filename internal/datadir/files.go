@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/auth/identity"
 	"depotledger.example/depot/internal/files/shelf"
@@ -21,22 +22,38 @@ func takeOverFiles(files vfs.FS, dataDir string, id *identity.Identity) (from st
 	if disk.Exists(files, own) {
 		return "", nil
 	}
+	if from = lastSetAside(files, parent, id); from == "" {
+		return "", nil
+	}
+	dir := files.PathJoin(parent, from)
+	lock, err := lockFolder(files, dir)
+	if err != nil {
+		return from, err
+	}
+	defer lock.Close()
+	if err := files.Rename(files.PathJoin(dir, shelf.Dir), own); err != nil {
+		return from, err
+	}
+	return from, errors.Join(disk.SyncDir(files, dataDir), disk.SyncDir(files, dir))
+}
+
+// lastSetAside returns the name of the member's folder that has files, and was last in use. Any other is an older copy.
+func lastSetAside(files vfs.FS, parent string, id *identity.Identity) (last string) {
+	var lastUsed time.Time
 	siblings, _ := files.List(parent) // a member needs no right to the folder above its own
-	for _, name := range slices.Sorted(slices.Values(siblings)) {
-		dir := files.PathJoin(parent, name)
-		if names, _ := files.List(dir); slices.Contains(names, shelf.Dir) && slices.Contains(names, ownerName(id)) {
-			lock, err := lockFolder(files, dir)
-			if err != nil {
-				return name, err
+	for _, sibling := range slices.Sorted(slices.Values(siblings)) {
+		names, _ := files.List(files.PathJoin(parent, sibling))
+		if !slices.Contains(names, shelf.Dir) || !slices.Contains(names, ownerName(id)) {
+			continue
+		}
+		for _, name := range names {
+			info, err := files.Stat(files.PathJoin(parent, sibling, name))
+			if err == nil && (last == "" || info.ModTime().After(lastUsed)) {
+				last, lastUsed = sibling, info.ModTime()
 			}
-			defer lock.Close()
-			if err := files.Rename(files.PathJoin(dir, shelf.Dir), own); err != nil {
-				return name, err
-			}
-			return name, errors.Join(disk.SyncDir(files, dataDir), disk.SyncDir(files, dir))
 		}
 	}
-	return "", nil
+	return last
 }
 
 // takeOverFiles is for a disk that is not trusted. If it fails, the member fetches what it is to keep from others.

@@ -193,11 +193,20 @@ func (u *Upload) save() error {
 }
 
 // Sum describes its bytes, with neither an ID nor a type, or fails unless they have all come.
+// It reads them again, since they may have lain here for days, and their sender still has a good copy.
 func (u *Upload) Sum() (fileref.Ref, error) {
 	if u.size != UnknownSize && u.size != u.draft.Size() {
 		return fileref.Ref{}, fmt.Errorf("%w, which has only %d of its %d bytes", ErrMisfit, u.draft.Size(), u.size)
 	}
-	return u.draft.Sum(), nil
+	ref, stored := u.draft.Sum(), sha256.New()
+	bytes := io.NewSectionReader(u.draft.file, headerBytes, ref.Size)
+	if _, err := io.CopyBuffer(stored, bytes, make([]byte, BufferBytes)); err != nil {
+		return fileref.Ref{}, explain(err)
+	} else if [sha256.Size]byte(stored.Sum(nil)) != ref.SHA256 {
+		_ = u.Delete() // or the next try to save it does
+		return fileref.Ref{}, fmt.Errorf("%w, which this site's disk has damaged: send it again", ErrMisfit)
+	}
+	return ref, nil
 }
 
 // Shelve is Draft.Shelve. The bytes then have no other name, so that no later call can write to the copy through the upload.
