@@ -51,7 +51,8 @@ func recordBriefly(t *testing.T, flags ...string) string {
 	wantCounts(t, report.String(),
 		"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed",
 		"matches in conflict", "queries compared with a scan", "conditions met in batches", "reads of many keys", "pages backwards",
-		"writes with $max or $min", "writes at edges", "edges compared with a member", "pushes refused", "files read back",
+		"writes with $max or $min", "writes at edges", "edges compared with a member", "pushes refused",
+		"(files read back)",
 	)
 	return report.String()
 }
