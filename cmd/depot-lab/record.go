@@ -30,6 +30,7 @@ type recordCmd struct {
 	Uncallable int    `help:"How many of them can only call out, as from behind NAT."`
 	Edges      int    `default:"2" help:"How many edges call the members."`
 	Archives   int    `help:"How many members keep history, which each survey then judges. Not with --from."`
+	Files      bool   `default:"true" negatable:"" help:"Every member also saves, reads and deletes files."`
 	Hands      int    `default:"3" help:"How many faults may be under way at once."`
 	Rate       int    `default:"500" help:"Pieces of work a second. Each is one to six calls."`
 	Binary     string `type:"existingfile" help:"The depot program. By default it is built from this module."`
@@ -113,8 +114,8 @@ func (c recordCmd) record(faults fault.Set, out io.Writer) (err error) {
 	run := recorder.Options{
 		Binary: c.Binary, From: c.From, Work: c.Work, Out: c.Out, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), Faults: faults, Keep: c.Keep,
 		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Uncallable: c.Uncallable, Edges: c.Edges,
-		Archives: c.Archives,
-		Hands:    c.Hands, Rate: c.Rate, Bulk: c.Bulk, Progress: io.Discard,
+		Archives: c.Archives, Files: c.Files,
+		Hands: c.Hands, Rate: c.Rate, Bulk: c.Bulk, Progress: io.Discard,
 	}
 	if c.Verbose {
 		run.Progress = out

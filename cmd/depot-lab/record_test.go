@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -14,7 +15,8 @@ func TestARecordedRunKeepsTheListedPromises(t *testing.T) {
 }
 
 func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
-	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=8", "--rate=500", "--duration=30s")
+	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=8", "--rate=500", "--duration=30s",
+		"--no-files") // which meet lost disks and expiry in the run of the history
 }
 
 func TestARecordedRunKeepsRolesAndSchemas(t *testing.T) {
@@ -52,8 +54,10 @@ func recordBriefly(t *testing.T, flags ...string) string {
 		"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed",
 		"matches in conflict", "queries compared with a scan", "conditions met in batches", "reads of many keys", "pages backwards",
 		"writes with $max or $min", "writes at edges", "edges compared with a member", "pushes refused",
-		"(files read back)",
 	)
+	if !slices.Contains(flags, "--no-files") {
+		wantCounts(t, report.String(), "(files read back)")
+	}
 	return report.String()
 }
 

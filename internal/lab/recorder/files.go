@@ -228,6 +228,9 @@ func (f *file) mayHaveLostBytes(destroyed []string, keepersChanged bool) bool {
 // check demands of settled members that every file which is owed has its copies, and reads back. It then does what the
 // runbook says of files that are lost, and deletes them.
 func (l *fileLoad) check(lossesPossible bool) {
+	if !l.opt.Files { // so no keepers are declared, and no file is saved
+		return
+	}
 	hadKeepers := l.keepers != nil
 	keepersChanged := l.declare()
 	lostRecords, destroyed := l.losses()

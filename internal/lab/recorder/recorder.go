@@ -35,10 +35,11 @@ type Options struct {
 	Members    int
 	Uncallable int // how many of them can only call out
 	Edges      int
-	Archives   int // how many of the members keep history
-	Rate       int // pieces of work a second
-	Bulk       int // edits a second on top of those, which are not recorded
-	Hands      int // faults that may be under way at once
+	Archives   int  // how many of the members keep history
+	Rate       int  // pieces of work a second
+	Bulk       int  // edits a second on top of those, which are not recorded
+	Hands      int  // faults that may be under way at once
+	Files      bool // the members also save files
 	Faults     fault.Set
 	Keep       bool      // the members' folders are copied to Out
 	Progress   io.Writer // is told of each fault
