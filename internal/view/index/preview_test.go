@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -53,6 +54,26 @@ func TestAnIndexIsCurrentAsSoonAsALargeStateDeltaIsInstalled(t *testing.T) {
 		d = d.crash()
 		d.indexes.AwaitAtMost(0)
 		d.wantCurrent()
+	})
+}
+
+func TestAnIndexIsNotFailingWhileACopyTakesItsPlace(t *testing.T) {
+	withChangesElsewhere(t, func(t *testing.T, d, other *depot) {
+		incoming := stageLargeDelta(d, other)
+		incoming.AwaitViews(t.Context())
+		var asked atomic.Bool
+		d.Files.Before(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRename && strings.Contains(op.Path, previewsDir) {
+				if asked.Store(true); d.indexes.Statuses()[0].Failing {
+					t.Errorf("it is failing as %s is renamed", op.Path)
+				}
+			}
+			return nil
+		})
+		must(t, incoming.Install(t.Context()))
+		if d.wantCurrent(); !asked.Load() {
+			t.Error("no copy took its place")
+		}
 	})
 }
 

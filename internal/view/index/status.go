@@ -45,7 +45,9 @@ func (s *Set) Statuses() []Status {
 			status = *ix.status.Load()
 			status.Bytes = ix.tree.Size()
 		}
-		status.Failing, status.LagSeconds = (ix.failed() || ix.unproven.Load()) && s.ctx.Err() == nil, int64(lag/time.Second)
+		// One that was closed on purpose has failed too.
+		status.Failing = (ix.failed() || ix.unproven.Load()) && s.ctx.Err() == nil && !ix.replaced.Load()
+		status.LagSeconds = int64(lag / time.Second)
 		statuses = append(statuses, status)
 	}
 	return statuses
