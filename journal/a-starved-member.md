@@ -68,6 +68,10 @@ The index's deadline first went by `--log-limit`, and a test found its entries d
 
 So the target now stands or falls by the work that cannot wait. That machine ran `BenchmarkCatchUp` at about half of a quiet one's speed. A quiet run was not made.
 
+**Among [600 members](where-the-time-goes-with-packed-links.md)** none fell behind without bound, and counting took under 1% in twelve profiles. The links had changed too.
+But 281 still said `index_behind` 50 s after a surge. Three profiles from then show two causes. The index had only 6 to 16% of the member's time, since it leaves 15% of the core idle.
+And reading documents took 40 to 65% of that, against 10 to 25% in the main job. We have not found why more edits need a read then, and that is the next thing to look at.
+
 ## What it costs
 
 - **A kill while starved** leaves up to 2.5 memtables to apply again. After the benchmark's 234 MB a quiet start took 4.0 to 4.9 s, where 33 MB took 0.65 to 0.93.
