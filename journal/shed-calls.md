@@ -56,4 +56,6 @@ A small write that is shed now keeps its connection, gets a prepared answer, and
 | 2 times | 3 to 5% | 7% | 35% |
 | 4 times | not run | not run | 14% |
 
-We kept 300 ms, so that reads are still refused first, and have not measured that. **This is not cured.** Refusing such a save costs about half of making it, so at twice the capacity the refusals alone could fill the core.
+We kept 300 ms, so that reads are still refused first. That gave 108% and 89% at 1.2 and 2 times, in one run whose capacity was low for a busy disk, so it flatters. **This is not shown to be cured.** Refusing such a save costs about half of making it, so at twice the capacity the refusals alone could fill the core.
+
+While other work took a quarter to a half of the member's core, edits at twice the capacity did worse and varied widely: 35, 69 and 112% succeeded with 300 ms, and 43 and 49% with 600.
