@@ -149,14 +149,26 @@ func Sides(seed uint64) *Schedule {
 			LogLimit: wal.LimitMin, Memory: 4 << 20, RepairRate: 4 * slowRate,
 		},
 		Load:   Load{Pause: 150 * time.Millisecond, Keys: 30, Noise: 600, Padding: 8 << 10},
-		Length: 35 * time.Second,
+		Length: 40 * time.Second,
 	}
-	const split, heal = 2 * time.Second, 16 * time.Second
+	const split, heal = 6 * time.Second, 20 * time.Second
 	order, few := p.Perm(p.Config.Members), oneOf(p.Rand, 1, 2, p.Config.Members-4)
 	for _, a := range order[:few] {
 		for _, b := range order[few:] {
 			p.cutFor(split, heal-split, who(a), who(b))
 		}
+	}
+	switch seed % 4 {
+	case 1:
+		p.Load.Documents, p.Load.Queries = true, true
+	case 2: // origins end on both sides, and are retired
+		p.Load.Documents, p.Load.Counters, p.Load.Keys, p.Config.RetireAfter = true, true, 8, 2
+		for range 12 {
+			w := p.anyone()
+			p.add(p.between(0, heal/2), func(s *play) { s.depots[w].cutPower(100, 0) }, "cut the power of %s", w)
+		}
+	case 3:
+		p.Load.Keys, p.Load.Wide, p.Load.Pause, p.Config.RepairRate = 6, 50<<10, 300*time.Millisecond, 1<<20
 	}
 	for range p.IntN(6) {
 		oneOf(p.Rand, slices.Concat(faults, transferFaults)...)(&p, p.between(heal-time.Second, heal+8*time.Second))
