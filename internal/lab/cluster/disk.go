@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // DataDir returns the folder that holds all that the member stores.
@@ -14,12 +15,15 @@ func (m *Member) DataDir() string { return filepath.Join(m.Dir, "data") }
 
 // DataBytes returns the size of all the files in the member's data folder.
 func (m *Member) DataBytes() (size int64) {
+	counted := map[uint64]bool{} // snapshots and escrows share the store's tables, by links
 	_ = filepath.WalkDir(m.DataDir(), func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return nil // a running member removes files as they are listed
 		}
 		if info, err := entry.Info(); err == nil {
-			size += info.Size()
+			if inode := info.Sys().(*syscall.Stat_t).Ino; !counted[inode] {
+				size, counted[inode] = size+info.Size(), true
+			}
 		}
 		return nil
 	})

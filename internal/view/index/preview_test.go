@@ -64,8 +64,9 @@ func TestAnIndexIsNotFailingWhileACopyTakesItsPlace(t *testing.T) {
 		var asked atomic.Bool
 		d.Files.Before(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpRename && strings.Contains(op.Path, previewsDir) {
-				if asked.Store(true); d.indexes.Statuses()[0].Failing {
-					t.Errorf("it is failing as %s is renamed", op.Path)
+				asked.Store(true)
+				if status := d.indexes.Statuses()[0]; status.Failing || status.State != index.Ready {
+					t.Errorf("its status is %+v as %s is renamed", status, op.Path)
 				}
 			}
 			return nil

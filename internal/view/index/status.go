@@ -41,13 +41,14 @@ func (s *Set) Statuses() []Status {
 	statuses, lag := []Status{}, time.Since(s.opened)-time.Duration(s.caughtUpAt.Load())
 	for _, ix := range s.all() {
 		status := Status{Declaration: ix.Declaration, State: Building}
-		if !ix.failed() {
+		failed := ix.failed()
+		if ix.replaced.Load() { // it has only been closed, and its copy is about to open
+			status, failed = *ix.status.Load(), false
+		} else if !failed {
 			status = *ix.status.Load()
 			status.Bytes = ix.tree.Size()
 		}
-		// One that was closed on purpose has failed too.
-		status.Failing = (ix.failed() || ix.unproven.Load()) && s.ctx.Err() == nil && !ix.replaced.Load()
-		status.LagSeconds = int64(lag / time.Second)
+		status.Failing, status.LagSeconds = (failed || ix.unproven.Load()) && s.ctx.Err() == nil, int64(lag/time.Second)
 		statuses = append(statuses, status)
 	}
 	return statuses
