@@ -20,7 +20,8 @@ func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
 }
 
 func TestARecordedRunKeepsRolesAndSchemas(t *testing.T) {
-	report := recordBriefly(t, "--seed=1", "--faults=role,schema,kill,edgemove", "--members=3", "--rate=200", "--duration=15s")
+	report := recordBriefly(t, "--seed=1", "--faults=role,schema,kill,edgemove", "--members=3", "--rate=200", "--duration=15s",
+		"--no-files")
 	wantCounts(t, report, "permissions allowed", "permissions denied", "patches taken before a schema arrived", "invalid")
 }
 
