@@ -49,7 +49,10 @@ These are the test's own flags, with syncs of 25 ms on five cores of which the h
 - A home now enters about 50 of an edge's writes a second. A log of 16 KiB has room for four between two syncs, and the store is flushed for every sixteen. The judge leaves out only one round for each look that finds new writes, and its limit of 100 leaves out none.
 - While anybody writes, a member that has taken a state delta soon needs another. One takes a second, in some 27 syncs, and no log holds a second's edits.
 
-With syncs of 60 ms, and two runs at once on those cores, the eight surveys of the later build took 20 to 52 of the 100 rounds.
+With syncs of 60 ms, and two runs at once on those cores, the eight surveys of the later build took 20 to 52 of the 100 rounds. With syncs of 50 ms and eleven other real-time tests on the same cores, this run took 70 and that of roles and schemas 89.
+A load of files was then added to every run, and under such crowding this one took 99. Those two now have the workload that they had.
+
+The package's tests also linked eighteen copies of two programs as they began, which is about a gigabyte on the disk that the members sync. They now share one of each. We do not know that this is what made CI's disk slow.
 
 ## Two earlier misses
 
