@@ -28,11 +28,26 @@ A line that is both long (150 ms) and unsteady still takes minutes to fill, sinc
 
 Each peer has its own window. Several that share one thin line each add a packet or so, and reached 44 ms of queue in the model. So each member has a favourite keeper, to which most of its bytes go.
 
+## What has been measured
+
+Every run with real packets had 60 ms round trips, on a machine with a load of 160 to 290 on 32 cores, and none ran to its end. They cannot judge F6.
+
+| | model of one queue | simulated members | real packets, starved |
+| --- | --- | --- | --- |
+| share of 2 Mbit/s | 94% | 91 and 94% | 55, 62 and 71% |
+| share of 100 Mbit/s | 92% | | 15% |
+| p99 added at 2 Mbit/s | 16 ms | 22 ms, and 27 ms on a line of 2 ms | 19 and 156 ms, to an idle 450 and 759 ms |
+| p99 added at 100 Mbit/s | 7 ms | | |
+
+The simulated p99 is the few worst edits of a short run, probably while its connections are being made, which nothing paces. That test therefore holds only the p95 to 25 ms.
+Saving a file of 256 MiB took 10.5 MiB more at its member.
+
 ## What the tests and the first users found
 
 - A restore of every member, done as the runbook says, left all the bytes in the folders that were set aside. A new data folder now takes over `files/` from there.
 - A keeper with no room made an empty copy for each file that it lacked, until edits had no room either. It now makes none, and looks again when it has room.
 - A file could not be read between a change of keepers and its move. A declaration now lists its `former` members, whom a read asks last. Deleting a declaration leaves no such list.
+- Keepers that were changed and changed back within a round left a copy in the wrong place until the daily walk. Whatever reads the rules now reports a change.
 - An upload that was damaged on the disk was saved, and could never be read. A save now reads it again, while its sender still has a good copy.
 - `--accept-stale-data` after a restore did not begin the wait of deleted files again.
 
