@@ -40,7 +40,8 @@ Every run with real packets had 60 ms round trips, on a machine with a load of 1
 | p99 added at 100 Mbit/s | 7 ms | | |
 
 The simulated p99 is the few worst edits of a short run, probably while its connections are being made, which nothing paces. That test therefore holds only the p95 to 25 ms.
-Saving a file of 256 MiB took 10.5 MiB more at its member.
+In one run, a file of 256 MiB took 11 MiB more resident memory where it was saved, 29 at a keeper that received it, and 17 at one that passed it to a reader.
+Each chunk is received into a new buffer, so garbage is the likely cause.
 
 ## What the tests and the first users found
 
