@@ -53,20 +53,6 @@ func (t *Table[T]) grow() {
 	}
 }
 
-// Warm brings t into the processor's cache, if so many lookups would repay that: each would wait for its own miss.
-// The sum keeps the compiler from dropping the reads.
-//
-//go:noinline
-func (t *Table[T]) Warm(lookups int) (sum Origin) {
-	const slotsPerLookup, slotsPerLine = 32, 2
-	if len(t.slots) <= lookups*slotsPerLookup {
-		for i := 0; i < len(t.slots); i += slotsPerLine {
-			sum += t.slots[i].origin
-		}
-	}
-	return sum
-}
-
 // All yields each origin that has a place, in any order.
 func (t *Table[T]) All(yield func(Origin, T) bool) {
 	for i := 0; i < len(t.slots) && t.used > 0; i++ {

@@ -3,7 +3,6 @@ package frame
 import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
-	"depotledger.example/depot/internal/prefetch"
 )
 
 // An Encoder makes frames. The zero value is ready.
@@ -25,14 +24,6 @@ type loan struct {
 
 // loanBytesMin is the least that is worth a write of its own.
 const loanBytesMin = 1 << 10
-
-// Prefetch brings into the processor's cache what appending so many batches will look up, if they are enough to repay that.
-func (e *Encoder) Prefetch(batches int) {
-	const sourcesPerBatch = 8
-	if e.originNumbers.Warm(2 * batches); len(e.sources) <= batches*sourcesPerBatch {
-		prefetch.All(e.sources)
-	}
-}
 
 // Reset begins a new run, for a new Decoder. It keeps the memory of the last.
 func (e *Encoder) Reset() {

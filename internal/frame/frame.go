@@ -1,4 +1,4 @@
-// Package frame codes a run of batches: those that go one way over a connection, or those in one block of the log.
+// Package frame codes a run of batches at level 3: those that go one way over a link, or those in one block of a log.
 // Values are in their envelopes already, and are copied. All else is coded against what came before it in the run.
 //
 // A frame is batches, end to end. An Encoder and its Decoder must see the same
@@ -10,7 +10,7 @@
 //
 // An origin or an author is spelt out once, and is a number from then on.
 //
-// Every member codes every edit three times, so both ends go from bytes to bytes, and make no causal.Batch. They follow the layout of its Append.
+// Both ends go from bytes to bytes, and make no causal.Batch. They follow the layout of its Append.
 package frame
 
 import (
