@@ -32,18 +32,18 @@ const (
 	bulkBytes = 16 << 10
 )
 
-// An edition is a codebook with its number, which is zero unless its sender packs with it.
+// An edition is a codebook with its number.
 type edition struct {
 	*packed.Codebook
 	number uint64
 }
 
 func (e edition) follows(other edition) bool {
-	return e.number > 0 && cmp.Or(cmp.Compare(e.number, other.number), cmp.Compare(e.ID(), other.ID())) > 0
+	return cmp.Or(cmp.Compare(e.number, other.number), cmp.Compare(e.ID(), other.ID())) > 0
 }
 
 // Codebooks chooses the codebook with which a member packs. Each member learns from a sample of the batches that it
-// handles, and any may make the next edition. Editions spread with the batches that use them, and the highest wins.
+// handles, and any may make the next edition. Each tells its links of its current one, and the highest wins.
 // So connected members soon agree, with no leader and nothing stored. It is safe for concurrent use.
 type Codebooks struct {
 	current atomic.Pointer[edition]
@@ -66,14 +66,6 @@ func NewCodebooks() *Codebooks {
 	c := &Codebooks{learner: packed.NewPacker(empty), stride: 1, kept: map[*byte]ownBatch{}}
 	c.current.Store(&edition{Codebook: empty})
 	return c
-}
-
-// editionOf returns the number to send with a codebook.
-func (c *Codebooks) editionOf(book *packed.Codebook) uint64 {
-	if current := c.current.Load(); current.ID() == book.ID() {
-		return current.number
-	}
-	return 0
 }
 
 // hear takes in a peer's codebook, and returns the copy that all links share.

@@ -11,28 +11,26 @@ const (
 	// A batch of plainBytesMin is sent plain if its edits have plainEditBytesMin each. Packing would save little of
 	// it, and every link would hold a copy.
 	plainBytesMin, plainEditBytesMin = 128 << 10, 1 << 10
-	// A codebook is sent once repayFactor times its size has been sent without it. So codebooks take at most a third
-	// of a link, however many there are, and a link that carries little is spared them.
+	// A link is sent a new codebook once it has carried repayFactor times its size since the last. So codebooks take
+	// at most a third of it, and one that carries little is spared most.
 	repayFactor = 2
-	// wantsMax bounds the codebooks for which that is counted.
-	wantsMax = 16
 )
 
-// An Encoder makes one link's frames.
+// An Encoder makes one link's frames. It sends no codebook but its member's current one. If the others travelled with
+// the batches that use them, they would never die out.
 type Encoder struct {
 	past
 	codebooks *Codebooks
-	// packer has one of the link's codebooks, for as long as the link lacks this member's.
+	// packer has the link's newest codebook, for the batches whose own the link lacks.
 	packer *packed.Packer
-	// wanted counts the bytes that have been sent for want of each codebook, by its ID.
-	wanted map[uint64]int
-	loan   []byte
+	// carried counts the bytes of batches since that was sent, and offered is its edition.
+	carried int
+	offered *edition
+	loan    []byte
 }
 
 // NewEncoder returns one for a new link.
-func NewEncoder(books *Codebooks) *Encoder {
-	return &Encoder{codebooks: books, wanted: map[uint64]int{}}
-}
+func NewEncoder(books *Codebooks) *Encoder { return &Encoder{codebooks: books} }
 
 // Append appends to a frame the batch of a log's entry. To copy one, it need not touch its plain bytes.
 func (e *Encoder) Append(frame []byte, entry *wal.Entry) []byte {
@@ -41,17 +39,16 @@ func (e *Encoder) Append(frame []byte, entry *wal.Entry) []byte {
 		e.loan = plain
 		return codec.AppendUint(frame, len(plain)<<itemBits|itemPlain)
 	}
-	batch, follows, hash := entry.Packed, entry.Follows, entry.Hash
-	copied := entry.Book != nil && entry.Book == e.books[e.inUse]
-	if !copied && entry.Book != nil && !entry.Book.Empty() {
-		frame, copied = e.use(frame, entry.Book, len(batch))
-	}
-	if !copied {
+	batch, book, follows, hash := entry.Packed, entry.Book, entry.Follows, entry.Hash
+	if batch == nil {
 		own := e.codebooks.pack(plain)
-		batch, follows, hash = own.Bytes, own.follows, own.Hash
-		frame, copied = e.use(frame, own.Book, len(batch))
+		batch, book, follows, hash = own.Bytes, own.Book, own.follows, own.Hash
 	}
-	if !copied {
+	e.carried += len(batch)
+	frame = e.offer(frame)
+	if slot := e.slotOf(book); slot > 0 || e.newest == 0 && book.Empty() {
+		frame = e.useSlot(frame, slot)
+	} else {
 		frame, batch = e.packAgain(frame, plain)
 	}
 	last := e.lastHash(entry.First.Origin)
@@ -66,26 +63,25 @@ func (e *Encoder) Append(frame []byte, entry *wal.Entry) []byte {
 	return append(frame, batch...)
 }
 
-// use puts a codebook in use if the link holds it, or if it has been wanted for enough bytes to be sent.
-func (e *Encoder) use(frame []byte, book *packed.Codebook, bytes int) (_ []byte, inUse bool) {
-	if slot := e.slotOf(book); slot > 0 || book.Empty() {
-		return e.useSlot(frame, slot), true
+// offer appends the member's codebook, if the link lacks it and has carried enough.
+func (e *Encoder) offer(frame []byte) []byte {
+	current := e.codebooks.current.Load()
+	if current == e.offered || e.carried < repayFactor*current.Size() {
+		return frame
+	} else if e.offered = current; current.number == 0 {
+		return frame
 	}
-	if len(e.wanted) >= wantsMax {
-		clear(e.wanted)
-	}
-	if e.wanted[book.ID()] += bytes; e.wanted[book.ID()] < repayFactor*book.Size() {
-		return frame, false
-	}
-	delete(e.wanted, book.ID())
-	e.packer = nil
-	e.addBook(book)
-	frame = codec.AppendUint(frame, book.Size()<<itemBits|itemCodebook)
-	return book.Append(codec.AppendUint(frame, e.codebooks.editionOf(book))), true
+	e.addBook(current.Codebook)
+	e.carried, e.packer = 0, nil
+	frame = codec.AppendUint(frame, current.Size()<<itemBits|itemCodebook)
+	return current.Append(codec.AppendUint(frame, current.number))
 }
 
 // slotOf returns zero if the link does not hold a codebook.
 func (e *Encoder) slotOf(book *packed.Codebook) int {
+	if book == e.books[e.inUse] {
+		return e.inUse
+	}
 	for slot, held := range e.books {
 		if held != nil && held.ID() == book.ID() {
 			return slot
@@ -104,8 +100,8 @@ func (e *Encoder) useSlot(frame []byte, slot int) []byte {
 
 // packAgain packs a batch with the link's newest codebook.
 func (e *Encoder) packAgain(frame, plain []byte) (_, batch []byte) {
-	if book := e.book(e.newest); e.packer == nil || e.packer.Codebook() != book {
-		e.packer = packed.NewFixedPacker(book)
+	if e.packer == nil {
+		e.packer = packed.NewFixedPacker(e.book(e.newest))
 	}
 	batch, _ = mustPack(e.packer, plain)
 	return e.useSlot(frame, e.newest), batch

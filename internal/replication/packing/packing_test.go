@@ -179,19 +179,16 @@ func TestMembersComeToShareOneCodebookAndThenRelaysCopy(t *testing.T) {
 }
 
 func TestCodebooksTakeAtMostAThirdOfALinkHoweverManyThereAre(t *testing.T) {
-	w, l, bookBytes := newWriter(200), newLink(NewCodebooks(), NewCodebooks()), 0
+	books, w, now, bookBytes := NewCodebooks(), newWriter(200), time.Unix(1e9, 0), 0
+	l := newLink(books, NewCodebooks())
 	for n := range 40 {
-		p, batches := packed.NewPacker(new(packed.Codebook)), w.some(2000)
-		for _, b := range batches {
-			_, _, _ = p.Pack(nil, b.Plain)
+		for _, b := range w.some(1000) {
+			books.pack(b.Plain)
 		}
-		p.Renew()
-		for i := range batches[:5*n] {
-			batches[i].Bytes, _, _ = p.Pack(nil, batches[i].Plain)
-			batches[i].Book = p.Codebook()
-		}
-		if l.carry(t, batches[:5*n]); l.slotOf(p.Codebook()) > 0 {
-			bookBytes += p.Codebook().Size()
+		now = now.Add(renewEvery)
+		books.Review(now, 1, 1)
+		if l.carry(t, w.some(2*n)); l.offered == books.current.Load() {
+			bookBytes += l.offered.Size()
 		}
 	}
 	if bookBytes == 0 || bookBytes > l.bytes/3 {
