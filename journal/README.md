@@ -79,6 +79,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Choose the neighbours, the linger and the hedge in a model of 600 members](tuning-by-simulation.md) | 2027-01-05 | In force, but [a plane](two-hops.md) has replaced the 16 neighbours and the 800 frames |
 | [Spread edits in two hops, by one route](two-hops.md) | 2027-01-08 | In force |
 | [Make a link a cursor for each origin, with credit](cursors-and-credit.md) | 2027-01-10 | In force |
+| [Make being behind cheap, and shed relaying only for lateness](a-slow-member-keeps-up.md) | 2027-01-10 | In force |
+| [Carry packed batches on links, with a codebook that spreads as they do](packed-links.md) | 2027-01-10 | In force |
 | [Take a group's backlog once, and hedge at no silent link](backlogs-once.md) | 2027-01-08 | In force, but a backlog now comes by [the same cursors](cursors-and-credit.md) |
 | [Restart BBR on a link that keeps no queue](real-packets.md) | 2027-01-08 | In force |
 | [Serve the link with the oldest edits first, and do not take a slow core for a thin line](starved-members.md) | 2027-01-09 | In force |

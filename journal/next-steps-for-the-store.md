@@ -1,6 +1,6 @@
 # Put packed batches on the links next, and only then change the tables
 
-2027-01-10. In force.
+2027-01-10. In force. The steps for links [are done](packed-links.md), but the codebook is no record.
 
 **Where it stands.** The aim is an edit that has one form, and costs a member a quarter of the 26 µs that [it did](where-the-time-goes-in-3-0.md). The form [exists, and is in the log](packed-batches.md). Links, the log's tail in memory and the memtable do not have it.
 The store's own changes took about 0.4 µs off an edit in `bench feed`, which is within the noise of a whole run.
