@@ -20,13 +20,15 @@ type restState struct {
 //
 // A state delta raises the clock by every edit that it stands for, but brings each record once. So it leaves no more
 // garbage than the store had entries, and an empty member need not rewrite its copy. See journal/keep-a-fresh-copy.md.
+// A record may bring several entries, and each may replace one.
 func (r *restState) count(changes, installs, entries uint64) {
 	added := changes - r.changes
 	if added > 0 {
 		r.rounds = 0
 	}
 	if installs != r.installs {
-		added = min(added, r.entries)
+		grown := entries - min(entries, r.entries)
+		added = min(max(added, grown), r.entries)
 	}
 	r.changes, r.rounds, r.churn, r.installs, r.entries = changes, r.rounds+1, r.churn+added, installs, entries
 }
