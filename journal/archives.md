@@ -68,6 +68,10 @@ The target was 55, and the design's prototype took 45. A plain value's edit take
 On one core its own saves suffer, with a p99 of 168 ms against 65, so the guide advises two.
 
 A member that is no archive does nothing for an edit. Before it drops a segment of its own log it looks at its receipts, and asks for new ones by a call.
+The target for it, within 1% of processor time and 5% of p99, **was not shown**. In two pairs of runs, `--archive other` against `none`, an edit took 49.8 µs against 45.9, and 49.6 against 49.3. Saves took 238 ms against 209 at p99, and 211 against 168.
+Those runs fell behind, with or without the archive: the one that was looked at applied 10,500 edits a second. The machine was overloaded, but that was not shown to be the cause. They need repeating on a quiet one.
+
+**Faults.** Six runs of `depot-lab record --archives 2`, of 30 seconds to 3 minutes, found every edit that was owed in the history or in a named gap. Two had `--faults all`, of which a run draws only some kinds, and one of those two was owed no edit. They alone named gaps, and both had given up records.
 
 ## For what comes next
 
