@@ -36,6 +36,8 @@ func (d Document) Exists() bool { return len(d.Doc) > 0 && string(d.Doc) != "nul
 type Conflict struct {
 	Path   string       `json:"path"` // a JSON Pointer, such as /brakes/status
 	Values []FieldValue `json:"values"`
+	// Also has the other writes of those values, if several writers gave the same.
+	Also []FieldValue `json:"also,omitempty"`
 }
 
 // A FieldValue is one side of a conflict. The rest of it says where, by whom

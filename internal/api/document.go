@@ -50,11 +50,9 @@ func (a *answer) document(v document.View) {
 	a.json(v.JSON)
 	a.raw(`,"conflicts":`).list(len(v.Conflicts), func(i int) {
 		c := &v.Conflicts[i]
-		a.raw(`{"path":`).quote(c.Path).raw(`,"values":`).list(len(c.Values), func(j int) {
-			a.raw(`{"value":`).json(c.Values[j].JSON)
-			a.source(&c.Values[j].From)
-			a.raw("}")
-		})
+		if a.raw(`{"path":`).quote(c.Path).raw(`,"values":`).fieldValues(c.Values); len(c.Also) > 0 {
+			a.raw(`,"also":`).fieldValues(c.Also)
+		}
 		a.raw("}")
 	})
 	if v.Sources != nil {
@@ -72,6 +70,14 @@ func (a *answer) document(v document.View) {
 	if v.Partial {
 		a.raw(`,"partial":true`)
 	}
+}
+
+func (a *answer) fieldValues(values []document.Value) {
+	a.list(len(values), func(i int) {
+		a.raw(`{"value":`).json(values[i].JSON)
+		a.source(&values[i].From)
+		a.raw("}")
+	})
 }
 
 // missing writes the fields that a document's schemas require, and that it lacks.

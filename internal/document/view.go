@@ -31,6 +31,8 @@ type View struct {
 type Conflict struct {
 	Path   string // a JSON Pointer
 	Values []Value
+	// Also has the other writes of those values, each spelt as it is in Values.
+	Also []Value
 }
 
 // detached returns a source that a View can keep, though the memory of its record is reused.
@@ -87,6 +89,7 @@ func (v View) Size() int {
 		for _, value := range c.Values {
 			size += partBytes + len(c.Path) + len(value.JSON)
 		}
+		size += partBytes * len(c.Also)
 	}
 	return size
 }
@@ -127,7 +130,7 @@ func (n *node) appendConflicts(conflicts []Conflict) []Conflict {
 		for _, v := range n.values {
 			c.Values = append(c.Values, Value{JSON: append([]byte(nil), v.JSON...), From: detached(v.From)})
 		}
-		if n.object != nil {
+		if c.Also = n.repeats(c.Values); n.object != nil {
 			c.Values = append(c.Values, Value{JSON: n.appendObject(nil), From: detached(n.object.of.source())})
 		}
 		conflicts = append(conflicts, c)
@@ -136,4 +139,25 @@ func (n *node) appendConflicts(conflicts []Conflict) []Conflict {
 		conflicts = child.appendConflicts(conflicts)
 	}
 	return conflicts
+}
+
+// repeats returns the writes that are not among n's values only because an equal one is.
+func (n *node) repeats(values []Value) (also []Value) {
+	if len(n.parts) <= len(values) && n.counter == nil {
+		return nil
+	}
+	byDot, byText := map[causal.Dot][]byte{}, map[string][]byte{}
+	for _, v := range values {
+		byDot[v.From.Dot] = v.JSON
+	}
+	for _, p := range n.parts { // of equal values the first is the one that is shown
+		if p.dead || p.kind == kindMarker || p.isExtreme() {
+			continue
+		} else if shown, isShown := byDot[p.of.Dot]; isShown {
+			byText[canonical(p.text)] = shown
+		} else if shown, equal := byText[canonical(p.text)]; equal {
+			also = append(also, Value{JSON: shown, From: detached(p.of.source())})
+		}
+	}
+	return also
 }

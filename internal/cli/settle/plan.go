@@ -79,7 +79,7 @@ func (r Rule) PlanDocument(doc client.Document, paths []string) (p Plan, _ error
 		}
 		var sides []Side
 		var shown [][]byte
-		for _, v := range c.Values {
+		for _, v := range slices.Concat(c.Values, c.Also) {
 			sides = append(sides, Side{v.Value, v.Member, v.Author, *cmp.Or(v.SavedAt, &v.Time)})
 			shown = append(shown, v.Value)
 		}
