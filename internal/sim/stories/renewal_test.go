@@ -263,7 +263,10 @@ func TestARepairBorrowsTheDictionaryOfAPeerThatHasNotRecoded(t *testing.T) {
 		c.Must(last.Stop())
 		rotAt(a, 60)
 		scrub(c, a)
-		c.Await("the repair", 60, func() bool { return sound(a) })
+		// The member recodes what it has repaired, and may drop the dictionary again within a round.
+		for end := time.Now().Add(60 * c.Config.Round); !sound(a); c.Sleep(time.Millisecond) {
+			check(c, time.Now().Before(end), "the repair has not ended in 60 rounds")
+		}
 		check(c, holds(a, old), "the repair needed no dictionary")
 		restart(c, a)
 		wantProse(1, kept, a)
