@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"depotledger.example/depot/internal/storage/disk"
@@ -11,6 +12,9 @@ import (
 // aheadBytes bounds the disk that a stream holds beyond what it has promised. Blocks that are
 // set aside early also spare each sync the writing of the file system's maps of free space.
 const aheadBytes = 1 << 20
+
+// errRollFailed says that a stream has no file. The writer stops the log once the other stream's sync has ended.
+var errRollFailed = errors.New("a roll has failed")
 
 // Reserve waits until entries of the given size can be appended within the log's bounds on memory and disk,
 // and the file system has set blocks aside for them. Their write then needs no free space, unless the file
@@ -79,7 +83,9 @@ func (l *Log) allocate() error {
 		}
 		return l.own.allocate(need)
 	})
-	if err != nil {
+	if errors.Is(err, errRollFailed) { // waking the reservations now would only have them ask again
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("make room for the log: %w", err)
 	}
 	l.progressed.Send()
@@ -118,8 +124,8 @@ func (s *stream) allocate(need int64) error {
 	}
 	s.growing.Lock()
 	defer s.growing.Unlock()
-	if s.file == nil { // a roll has failed, and has stopped the log
-		return nil
+	if s.file == nil {
+		return errRollFailed
 	}
 	s.mu.Lock()
 	written, before := s.segments[len(s.segments)-1].bytes, s.allocated
