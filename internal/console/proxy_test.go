@@ -37,7 +37,7 @@ func TestTheConsoleWorksUnderAPathBehindAProxyThatTidiesPaths(t *testing.T) {
 	d.underAPath()
 	b.open(d.url + "/console/#token=" + d.token)
 	b.see(".figures", "1 of 1")
-	b.await(`document.querySelector(".brand img").naturalWidth > 0 && document.styleSheets.length === 5`)
+	b.await(`document.querySelector(".brand img").naturalWidth > 0 && document.styleSheets.length === 7`)
 	b.await(`!document.body.textContent.includes("Loading the console")`)
 
 	for _, key := range []string{"wagon//7", "wagon/x/../7", "wagon/./7", "/wagon/7", "../../..", "..", "a+b &c=%2F"} {
