@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"depotledger.example/depot/internal/edge/wire"
@@ -246,6 +247,24 @@ func shedsAFullOutbox(key string) func(*yard) {
 }
 
 func TestARepeatedSaveIsMadeOnceThoughTheTabletIsFilledAgainAcrossACut(t *testing.T) {
+	repeatsASaveAcrossACut(t, func(y *yard) { y.setOnline(false) })
+}
+
+// The tablet had a store when it began to go through its parents, and has none when it comes to Leeds.
+func TestATabletThatIsEvictedWhileItTriesItsParentsChoosesAgain(t *testing.T) {
+	repeatsASaveAcrossACut(t, func(y *yard) {
+		var held atomic.Bool
+		y.toYork.faults.Store(wire.ReportPath, fault(func(_ http.Handler, _ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body) // or the server would not see the tablet hang up
+			held.Store(true)
+			<-r.Context().Done()
+		}))
+		y.toYork.CloseClientConnections()
+		y.await("a call to York", held.Load)
+	})
+}
+
+func repeatsASaveAcrossACut(t *testing.T, loseYork func(*yard)) {
 	t.Parallel()
 	y := newYard(t, newTabletStage(t), "van")
 	y.toLeeds.setUp(false)
@@ -253,10 +272,11 @@ func TestARepeatedSaveIsMadeOnceThoughTheTabletIsFilledAgainAcrossACut(t *testin
 	tab.run(`await tablet.ready()`)
 	y.Network.Isolate(shaper.Reset, 0)
 	tab.run(`await ` + drawPads + `; await tablet.flush()`)
-	y.setOnline(false)
+	loseYork(y)
 	y.evict()
 	tab.run(`await refused("evicted", tablet.flush())`)
 	y.toLeeds.setUp(true)
+	y.toYork.setUp(false)
 	tab.run(`
 		await eventually(async () => await stated("ready") || /may have had/.test((await stated("error"))?.message));
 		same(await stated("ready"), false);`)

@@ -49,6 +49,8 @@ export class Pull {
     readonly db: Database,
     readonly link: Link,
     readonly url: string,
+    /** The store for which this parent was chosen. One that replaces it must choose again. */
+    readonly store: string,
     readonly signal: AbortSignal,
     readonly onAnswer: () => void,
   ) {}
@@ -60,6 +62,7 @@ export class Pull {
   async run(compare: boolean, share: number): Promise<void> {
     const { clock, position, level } = await this.db.write(async (tx) => {
       this.signal.throwIfAborted();
+      if (tx.head.store !== this.store) throw new Error("the store has been evicted");
       [tx.head.pull, this.#prefixes] = [this.#id, tx.head.wanted];
       await noteShed(tx);
       const progress = await readProgress(tx);

@@ -86,7 +86,7 @@ export class Sync {
     const { installs, store } = await this.db.read(({ head }) => head);
     if (this.#search?.store !== store) this.#search = { store, began: performance.now() };
     for (const url of installs === 0 ? await sources(this.link, this.#search, this.signal) : this.link.parents()) {
-      const error = asDepotError(await this.#pullFrom(url).catch((thrown) => thrown));
+      const error = asDepotError(await this.#pullFrom(url, store).catch((thrown) => thrown));
       const answered = this.#pull?.answered;
       if (answered) this.#unanswered = 0;
       else if (this.#pull?.hashed && (error.code === "unreachable" || error.status === 413)) this.#unanswered++;
@@ -99,12 +99,12 @@ export class Sync {
     return asDepotError(failure);
   }
 
-  async #pullFrom(url: string): Promise<void> {
+  async #pullFrom(url: string, store: string): Promise<void> {
     // This also spares hashing every record for a parent that is out of reach, or that refuses the token.
     await this.#report(url).catch((error) => (error?.status === 400 ? undefined : Promise.reject(error)));
     this.#leave = new AbortController();
     const run = (compare: boolean) => {
-      this.#pull = new Pull(this.db, this.link, url, AbortSignal.any([this.signal, this.#leave.signal]), () => {
+      this.#pull = new Pull(this.db, this.link, url, store, AbortSignal.any([this.signal, this.#leave.signal]), () => {
         this.link.preferred = url;
         this.#pusher.linked(!this.tabs.state.connected);
         this.#announce({ connected: true, error: undefined });
