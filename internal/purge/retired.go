@@ -11,6 +11,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
@@ -163,7 +164,7 @@ func (p *Purger) logNames(ctx context.Context) (bool, error) {
 }
 
 // ownFolders hold no envelope, or only those that have just been read. That of a migration has its own dictionaries.
-var ownFolders = []string{engine.LogDir, engine.StoreDir, dictionary.Dir, "indexes", "before-2.0"}
+var ownFolders = []string{engine.LogDir, engine.StoreDir, dictionary.Dir, shelf.Dir, "indexes", "before-2.0"}
 
 // hasOtherCopies reports whether the data folder may hold values outside the log and the store, such as in one of those
 // that has been set aside. Any folder that it does not know counts, since a dictionary is better kept than lost.

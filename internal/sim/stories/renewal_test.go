@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
@@ -304,6 +305,21 @@ func TestADictionaryStaysWhileAStoreThatWasSetAsideMayNameIt(t *testing.T) {
 		c.Rounds(60)
 		check(c, len(damaged.Disk.Files("damaged-store")) > 0 && holds(damaged, old), "the dictionary has gone before the store")
 		check(c, !bytes.Contains(damaged.Backup(), []byte(inspector[1:10])), "a new backup has the name")
+	})
+}
+
+func TestAMemberThatHoldsFilesDropsARetiredDictionary(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, learning(sim.Config{Members: 1}), func(c *sim.Cluster) {
+		a := c.Members[0]
+		upload, err := a.Node().Files().Store.OpenUpload(c.T.Context(), shelf.UploadName{Name: "photo"}, true)
+		c.Must(err)
+		c.Must(upload.Add(0, shelf.UnknownSize, strings.NewReader("a worn axle")))
+		upload.Close()
+		old := learnName(c, a)
+		deleteExams(a)
+		awaitDropped(c, old, a)
+		awaitNameGone(c, old, a)
 	})
 }
 
