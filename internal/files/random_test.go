@@ -31,7 +31,11 @@ type schedule struct {
 }
 
 func TestRandomFaultsLoseNoFileAndLeaveNoneBehind(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	count := *seeds
+	if testing.Short() {
+		count = 1
+	}
+	for seed := range uint64(count) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inYard(t, func(y yard) {
 				s := &schedule{yard: y, random: rand.New(rand.NewPCG(seed, 0))}

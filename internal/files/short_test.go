@@ -6,13 +6,11 @@ import (
 	"depotledger.example/depot/internal/tiertest"
 )
 
+// These tests take too long for go test -short, which is also what the race detector runs.
 func TestMain(m *testing.M) {
-	tiertest.ShortRunsOnly(m,
-		"FuzzMessages",
-		"TestADeletedFileGoesOnlyOnceEveryMemberKnowsAndItsTimeHasRun",
-		"TestAFileSavedWithNoLinkReachesItsKeepersAndWhoeverAsks",
-		"TestKeepersThatChangeDuringACutLeaveEnoughCopies",
-		"TestNoStandingDropsACopyThatOthersCountOnOrKeepsOneThatNobodyHasVouchedFor",
-		"TestOnlyATimerThatBeganAfterTheLastRestoreRemovesACopy",
+	tiertest.ShortSkips(m,
+		"TestAPowerCutAtAnyStepOfASaveLeavesTheWholeFileOrNoRecord",
+		"TestAPowerCutAtAnyStepOfATransferLosesNothing",
+		"TestFilesFillALineAndAddLittleToAnEditsTime",
 	)
 }
