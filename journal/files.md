@@ -28,18 +28,39 @@ A line that is both long (150 ms) and unsteady still takes minutes to fill, sinc
 
 Each peer has its own window. Several that share one thin line each add a packet or so, and reached 44 ms of queue in the model. So each member has a favourite keeper, to which most of its bytes go.
 
+### The p99 on a thin line
+
+The simulated test of F6 sends eight files of 1 MiB over 2 Mbit/s, and an edit every 100 ms. Its p99 was up to 28 ms more, against 25. A trace of the windows showed two causes:
+
+- **Handshakes.** Nothing paces them, and each takes 6 to 9 ms of that line. A run had about 30: a call for each of eight files at once, and the keepers' fetches, which the author only refuses.
+- **A second line.** A busy keeper sent four files to the other. That line took the first one's queue for its bare round trip, 18 ms in place of 7, and added its own.
+
+Each row has those above it, and gives the worst p99 added in its runs.
+
+| change | runs | round trip of 50 ms | of 2 ms | share of the line, at 50 ms |
+| --- | --- | --- | --- | --- |
+| before | 4 | 28 ms | 27 ms | 89% |
+| all lines pause together for 15 ms, twice a second | 12 | 28 ms | 22 ms | 86% |
+| a keeper leaves the author of a new file alone | 12 | 23 ms | 22 ms | 87% |
+| a gentler start, and one pause a second | 12 | 24 ms | 23 ms | 87% |
+| a file that takes a second of the line counts as a large one, so three move at once | 40 | 25 ms | 14 ms | 94% |
+| the start is gentler only below 120 ms; a lone line does not pause; the author is left for 64 rounds | 40 | 23 ms | 14 ms | 95% |
+| a window of under 16 chunks grows slowly | 60 | 20 ms | not run | 95% |
+
+The gentler start on every line took 100 Mbit/s over 150 ms from 80% to 66% in the model, and a lone line's pauses cost it 5 points under jitter. So both were narrowed.
+Two or three lines that share 2 Mbit/s still reach 20 to 46 ms in the model.
+
 ## What has been measured
 
 Every run with real packets had 60 ms round trips, on a machine with a load of 160 to 290 on 32 cores, and none ran to its end. They cannot judge F6.
 
 | | model of one queue | simulated members | real packets, starved |
 | --- | --- | --- | --- |
-| share of 2 Mbit/s | 94% | 91 and 94% | 55, 62 and 71% |
-| share of 100 Mbit/s | 92% | | 15% |
-| p99 added at 2 Mbit/s | 16 ms | 22 ms, and 27 ms on a line of 2 ms | 19 and 156 ms, to an idle 450 and 759 ms |
-| p99 added at 100 Mbit/s | 7 ms | | |
+| share of 2 Mbit/s | 93% | 95 to 97% | 55, 62 and 71% |
+| share of 100 Mbit/s | 91% | | 15% |
+| p99 added at 2 Mbit/s | 16 ms | 14 to 20 ms | 19 and 156 ms, to an idle 450 and 759 ms |
+| p99 added at 100 Mbit/s | 6 ms | | |
 
-The simulated p99 is the few worst edits of a short run, probably while its connections are being made, which nothing paces. That test therefore holds only the p95 to 25 ms.
 In one run, a file of 256 MiB took 11 MiB more resident memory where it was saved, 29 at a keeper that received it, and 17 at one that passed it to a reader.
 Each chunk is received into a new buffer, so garbage is the likely cause.
 

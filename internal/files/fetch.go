@@ -3,10 +3,15 @@ package files
 import (
 	"context"
 	"sync"
+	"time"
 
 	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/files/shelf"
 )
+
+// offerDueRounds is how long a fetch leaves a file's author alone. That is likely to offer the file, and would only
+// refuse meanwhile, after a handshake that delays the edits on its thin line.
+const offerDueRounds = 4 * restRoundsMax
 
 // fetch completes a copy that is on the Partial shelf (F3).
 func (s *Site) fetch(ctx context.Context, name shelf.Name) error {
@@ -30,7 +35,11 @@ func (s *Site) fetch(ctx context.Context, name shelf.Name) error {
 	if err != nil {
 		return err
 	}
-	members := s.holders(rules, h.Key, h.ID, h.note.Dot.Origin.Member())
+	author := h.note.Dot.Origin.Member()
+	if since, err := s.Store.ModTime(shelf.Partial, name); err == nil && time.Since(since) < offerDueRounds*s.Round {
+		author = 0
+	}
+	members := s.holders(rules, h.Key, h.ID, author)
 	return s.wants.move(ctx, h.Size, func() error {
 		_, err := s.complete(h, &supplier{site: s, ctx: ctx, label: h.Label, members: members, unhurried: true})
 		return err

@@ -65,7 +65,7 @@ func (s *Site) send(ctx context.Context, name shelf.Name) error {
 		case slices.Contains(holders, keeper):
 			earlier = append(earlier, keeper)
 		case len(holders) == 0:
-			err = cmp.Or(err, s.outbox.move(ctx, h.Size, offer))
+			err = cmp.Or(err, s.outbox.move(ctx, weigh(h.Size, s.sessions.lineTo(keeper).Rate()), offer))
 		default: // the keeper takes the bytes from one of those
 			err = cmp.Or(err, offer())
 		}
@@ -85,6 +85,12 @@ func (s *Site) send(ctx context.Context, name shelf.Name) error {
 	}
 	defer s.changes.add(h.Key) // which may have changed during the transfer
 	return s.move(name, shelf.Unsent, to)
+}
+
+// weigh returns the size that a file counts as among those that are moving. One that takes a second of its line counts
+// in full. So a thin line carries few at once, and is spared the handshakes of more calls, which nothing paces.
+func weigh(size int64, rate float64) int64 {
+	return max(size, int64(min(float64(size)/rate, 1)*movingEachMax))
 }
 
 func (s *Site) liking(keeper causal.MemberID) uint64 {

@@ -140,6 +140,7 @@ type sessions struct {
 	site *Site
 	// dialing has one handshake at a time go to each member, since nothing paces those.
 	dialing shelf.Claims[causal.MemberID]
+	uplink  pacer.Uplink
 
 	mu      sync.Mutex
 	peers   map[causal.MemberID]*peer
@@ -164,7 +165,7 @@ func (p *sessions) of(member causal.MemberID) *peer {
 		p.peers = map[causal.MemberID]*peer{}
 	}
 	if p.peers[member] == nil {
-		p.peers[member] = new(peer)
+		p.peers[member] = &peer{line: pacer.Line{Uplink: &p.uplink}}
 	}
 	return p.peers[member]
 }

@@ -613,7 +613,7 @@ func TestCopiesCountTheDisksThatHoldTheBytes(t *testing.T) {
 	})
 }
 
-// This is too short for a p99, and its lines are queues with no loss. depot-lab files line has real packets.
+// Its lines are queues with no loss. depot-lab files line has real packets.
 func TestFilesFillALineAndAddLittleToAnEditsTime(t *testing.T) {
 	for _, delay := range []time.Duration{25 * time.Millisecond, time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -637,7 +637,7 @@ func TestFilesFillALineAndAddLittleToAnEditsTime(t *testing.T) {
 						took = append(took, time.Since(began))
 					}
 					slices.Sort(took)
-					return took[len(took)*95/100]
+					return took[len(took)*99/100]
 				}
 				idle := slowest(func() bool { return false })
 				began := time.Now()
@@ -646,7 +646,7 @@ func TestFilesFillALineAndAddLittleToAnEditsTime(t *testing.T) {
 				}
 				busy := slowest(func() bool { return y.c.Status().FileBytesSent < uint64(count*piece) })
 				share := float64(count*piece) / float64(rate) / time.Since(began).Seconds()
-				y.T.Logf("p95 %v on the idle line and %v beside files, which had %.0f%% of it", idle, busy, 100*share)
+				y.T.Logf("p99 %v on the idle line and %v beside files, which had %.0f%% of it", idle, busy, 100*share)
 				y.check(busy-idle <= 25*time.Millisecond && share > 0.85, "files cost edits too much, or are too slow")
 			})
 		})

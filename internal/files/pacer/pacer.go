@@ -8,6 +8,7 @@ package pacer
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +21,10 @@ const (
 	// The present delay is the least of the last one or two recentLife, since a busy core delays only some chunks.
 	// The bare line's is the least of the last one or two baseLife, since a route may become longer.
 	recentLife, baseLife = 10 * time.Millisecond, 5 * time.Minute
+
+	// A line that is first measured behind another's queue would take that for the bare line, and add its own to it.
+	// So lines that share an Uplink pause together, for drainTime in each drainEvery, and the queue empties.
+	drainTime, drainEvery = 3 * target, time.Second
 
 	// A radio, or a starved core, delays chunks at random, which no smaller window cures. Jitter is the mean step
 	// between round trips that are jitterGap apart. Beyond jitterFree, which a queue may cause, it raises the target.
@@ -43,8 +48,23 @@ const (
 	headroom, burst = 1.25, 2 * time.Millisecond
 )
 
-// A Line is the way to one peer. Its flows share one window. The zero value is ready, and it is safe for concurrent use.
+// An Uplink is what the lines of one site have in common. The zero value is ready.
+type Uplink struct {
+	busyLines atomic.Int32
+}
+
+// draining returns how much is left of a pause.
+func (u *Uplink) draining(now time.Time) time.Duration {
+	if u.busyLines.Load() < 2 {
+		return 0
+	}
+	return drainTime - now.Sub(now.Truncate(drainEvery))
+}
+
+// A Line is the way to one peer. Its flows share one window. It is safe for concurrent use.
 type Line struct {
+	Uplink *Uplink // must be set
+
 	mu           sync.Mutex
 	window       float64
 	flows        map[*Flow]bool
@@ -99,7 +119,7 @@ type chunk struct {
 	bytes  int
 }
 
-// Begin adds a flow, which must End. A line that has long been idle is measured afresh.
+// Begin adds a flow, which must End once. A line that has long been idle is measured afresh.
 func (l *Line) Begin(now time.Time) *Flow {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -108,15 +128,26 @@ func (l *Line) Begin(now time.Time) *Flow {
 		l.window, l.recent, l.base, l.starting, l.nextAt = windowFirst, lowest{}, lowest{}, true, now
 	}
 	f := &Flow{line: l}
-	l.flows[f] = true
+	if l.flows[f] = true; len(l.flows) == 1 {
+		l.Uplink.busyLines.Add(1)
+	}
 	return f
+}
+
+// Rate returns about how many bytes a second the line takes. One that has yet to be measured is taken for a thin one.
+func (l *Line) Rate() float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return cmp.Or(l.window, windowFirst) / cmp.Or(l.recent.get(), delayFirst).Seconds()
 }
 
 // End gives the flow's share of the window to the others.
 func (f *Flow) End() {
 	f.line.mu.Lock()
 	defer f.line.mu.Unlock()
-	delete(f.line.flows, f)
+	if delete(f.line.flows, f); len(f.line.flows) == 0 {
+		f.line.Uplink.busyLines.Add(-1)
+	}
 }
 
 // share needs the line's mu. A flow whose reader has stopped holds only its own.
@@ -140,7 +171,7 @@ func (f *Flow) Take(now time.Time, most int) (bytes int, wait time.Duration) {
 	defer l.mu.Unlock()
 	if float64(f.bytes) >= f.share() {
 		return 0, 0
-	} else if wait := l.nextAt.Sub(now); wait > 0 {
+	} else if wait := max(l.nextAt.Sub(now), l.Uplink.draining(now)); wait > 0 {
 		return 0, wait
 	}
 	delay := cmp.Or(l.recent.get(), delayFirst)
@@ -184,8 +215,8 @@ func (l *Line) growth(delay, queue time.Duration) float64 {
 	lack, most := target-queue, 1.0
 	switch l.starting = l.starting && queue < target; {
 	case l.starting: // the last step overshoots once, by about half of this
-		lack = 12 * target
-	case l.window < 8*ChunkMin: // one chunk is so much of the queue that the measure is coarse
+		lack = min(12*target, delay/2)
+	case l.window < 16*ChunkMin: // one chunk is so much of the queue that the measure is coarse
 		most = 0.1
 	case queue < target/2: // the line may be far from full
 		lack = 3 * target

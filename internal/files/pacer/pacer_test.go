@@ -32,12 +32,13 @@ func (tr trial) run(lasts time.Duration) (p99 time.Duration, share float64) {
 	enqueue := func(now time.Time, bytes float64) {
 		busyTill = slices.MaxFunc([]time.Time{busyTill, now}, time.Time.Compare).Add(time.Duration(bytes / rate * 1e9))
 	}
+	var uplink Uplink
 	var senders []*sender
 	var queues []time.Duration
 	sent, late := 0, time.Duration(0)
 	for now := start; now.Sub(start) < lasts; now = now.Add(step) {
 		if peers := len(senders) / tr.flows; peers < tr.peers && now.Sub(start) >= time.Duration(peers)*2*time.Second {
-			line := new(Line)
+			line := &Line{Uplink: &uplink}
 			for range tr.flows {
 				senders = append(senders, &sender{flow: line.Begin(now)})
 			}
@@ -93,7 +94,7 @@ func TestFlowsFillALineAndKeepItsQueueShort(t *testing.T) {
 }
 
 func TestAFlowWhoseReaderHasStoppedLeavesTheOthersTheirShare(t *testing.T) {
-	var line Line
+	line := Line{Uplink: new(Uplink)}
 	now := time.Unix(1e9, 0)
 	stalled, moving := line.Begin(now), line.Begin(now)
 	sent := 0
