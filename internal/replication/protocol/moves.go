@@ -17,7 +17,9 @@ type moves struct {
 	// waits has each origin of which a neighbour has more than this member has received.
 	waits map[causal.Origin]wait
 	// strandedAt is when origins that some log lacks were first seen to stand still, or zero.
-	strandedAt time.Time
+	// strandedGap counts the edits that neighbours then had beyond those received.
+	strandedAt  time.Time
+	strandedGap uint64
 	// edits counts those that have come since this member began to catch up.
 	edits uint64
 }
@@ -64,7 +66,7 @@ func (m *moves) endRound() {
 		m.setShort(l, l.short.Beyond(has), has)
 	}
 	owed := c.offered(c.serves, has)
-	m.judgeProgress(has)
+	m.judgeProgress(has, owed)
 	m.updateWaits(has, owed)
 	far := m.countFarBehind()
 	moved := m.gather(has)

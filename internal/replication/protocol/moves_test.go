@@ -195,6 +195,20 @@ func TestEditsThatNoLogAheadHoldsAreAwaitedFromNeighboursThatLackThemTooWhileAny
 	}
 }
 
+func TestEditsThatNoLogAheadHoldsAreNotAwaitedWhileTheyComeMoreSlowlyThanTheyAreMade(t *testing.T) {
+	r := relayed(t)
+	r.ahead(near, 500)
+	r.fallShort(near)
+	for round := range uint64(r.LagRounds + 5) {
+		r.clock[originsEdits] += 10
+		r.ahead(near, 500+20*round)
+		r.pass(r.Round)
+	}
+	if len(r.deltas) != 1 {
+		t.Errorf("it loses ground, and has begun %v", r.deltas)
+	}
+}
+
 func TestAMemberLeavesASourceWithAQueueOnlyOnceThatHasSentItsLast(t *testing.T) {
 	r := relayed(t)
 	r.owing[near], r.peers[near] = true, Status{Behind: true, Limits: Limits{Room: r.RoomMin}}

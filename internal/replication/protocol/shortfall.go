@@ -42,12 +42,14 @@ func (m *moves) setShort(l *link, short, has causal.Clock) {
 	}
 }
 
-// judgeProgress notes whether any of the origins that some log lacks has moved on since the last round.
-func (m *moves) judgeProgress(has causal.Clock) {
-	anyShort := false
+// judgeProgress begins the wait for logs again if that is paying: an origin that some log lacks has moved on since the
+// last round, and this member lacks no more than when the wait began. A member that has fallen off the end of the logs
+// can always get a few origins from their authors, while it loses ground in all.
+func (m *moves) judgeProgress(has, owed causal.Clock) {
+	anyShort, gaining := false, has.Lacks(owed) <= m.strandedGap
 	for _, l := range m.c.links {
 		for origin := range l.short {
-			if w, known := m.waits[origin]; known && w.has < has[origin] {
+			if w, known := m.waits[origin]; known && w.has < has[origin] && gaining {
 				m.strandedAt = time.Time{}
 				return
 			}
@@ -80,7 +82,8 @@ func (m *moves) mayYetCome(origin causal.Origin, has uint64) bool {
 		return false
 	}
 	if m.strandedAt.IsZero() {
-		m.strandedAt = c.now
+		received := c.received()
+		m.strandedAt, m.strandedGap = c.now, received.Lacks(c.offered(c.serves, received))
 	}
 	patience := time.Duration(c.LagRounds) * c.Round
 	if c.dialer.routesWithheld() { // they will be back in about the time that this member took

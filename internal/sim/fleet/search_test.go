@@ -4,11 +4,15 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
 
 var searches = flag.Int("searches", 1, "how many seeded pairs of troubles to play")
+
+// trapped are the seeds that once found a trap. They are always played.
+var trapped = []int{19}
 
 // troubles each draw their flags. The logs hold 20 s of the usual load.
 var troubles = []func(*rand.Rand) string{
@@ -23,7 +27,10 @@ var troubles = []func(*rand.Rand) string{
 // A trap is a state that a fleet does not leave while the load goes on, though it has time to spare.
 func TestNoPairOfTroublesTrapsTheFleet(t *testing.T) {
 	t.Parallel()
-	for seed := 1; seed <= *searches; seed++ {
+	for seed := 1; seed <= max(*searches, slices.Max(trapped)); seed++ {
+		if seed > *searches && !slices.Contains(trapped, seed) {
+			continue
+		}
 		r := rand.New(rand.NewPCG(uint64(seed), 64))
 		flags := []string{fmt.Sprint("--seed=", seed), fmt.Sprint("--members=", 57+r.IntN(90))}
 		for _, i := range r.Perm(len(troubles))[:2] {
