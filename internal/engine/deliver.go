@@ -108,6 +108,8 @@ func (eng *Engine) DeliverLocal(ctx context.Context, batches [][]byte) (Tally, e
 // deliver applies batches, and then all the parked ones that they free. Those can be megabytes, so it gives way between pieces of them.
 func (eng *Engine) deliver(ctx context.Context, batches []packed.Batch, local bool) (Tally, error) {
 	d, pace := delivery{eng: eng, ctx: ctx, local: local}, eng.opts.Budget.Scheduler().Link()
+	eng.parked.releasers.Add(1)
+	defer eng.parked.releasers.Add(-1)
 	err := d.piece(batches)
 	for err == nil && d.unfinished {
 		pace.Yield()

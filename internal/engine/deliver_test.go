@@ -72,6 +72,37 @@ func TestOneDeliveryFreesAllThatWasParkedHoweverManyPiecesThatTakes(t *testing.T
 	}
 }
 
+// A cursor that is placed meanwhile would otherwise bring them all again.
+func TestEditsThatAreBeingReleasedCountAsReceivedUnlessOneBeforeThemIsRefused(t *testing.T) {
+	const parked = 12
+	for _, refused := range []string{"", "1"} {
+		a, b, c := NewDepot(t, 1), NewDepot(t, 2), NewDepot(t, 3)
+		a.Put(Wagon, "x", causal.Context{})
+		b.Replay(a)
+		b.Delete(Wagon)
+		for i := range parked - 1 {
+			b.MustWrite(kv.Op{Key: fmt.Sprint(i), Value: Noise(engine.ReleaseBytesMax / 4)})
+		}
+		c.MustDeliver(b.Batches(2)...)
+
+		var least, last uint64 = parked, 0
+		c.AdmitBy(func(key string, _ []byte) error {
+			_, ends := c.Received([]causal.MemberID{2})
+			if least, last = min(least, ends[b.Origin()]), ends[b.Origin()]; key == refused {
+				return codec.ErrMalformed
+			}
+			return nil
+		})
+		if c.MustDeliver(a.Batches(1)...); least != parked {
+			t.Errorf("it said that %d of %d edits were parked", least, parked)
+		}
+		a.Put("later", "x", causal.Context{})
+		if c.MustDeliver(a.Batches(2)...); last != 0 {
+			t.Errorf("with %q refused, it says that it has %d edits", refused, last)
+		}
+	}
+}
+
 func TestAFewBatchesDoNotKeepALargeFrameAlive(t *testing.T) {
 	a, b, c := NewDepot(t, 1), NewDepot(t, 2), NewDepot(t, 3)
 	a.MustWrite(kv.Op{Key: "large", Value: Noise(engine.SharedBytesMax)})

@@ -41,4 +41,7 @@ func WriteAs(t testing.TB, origin func() causal.Origin) {
 	t.Cleanup(func() { writeAs = own })
 }
 
+// AdmitBy replaces Hooks.Admit.
+func (eng *Engine) AdmitBy(admit func(key string, value []byte) error) { eng.hooks.Admit = admit }
+
 func (eng *Engine) NoteFailure(err error) { eng.failure.Store(&err) }

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
@@ -21,6 +22,8 @@ type parking struct {
 	queues      []queue
 	numbers     causal.Table[int32] // of each origin's queue, from 1
 	bytes, room int64
+	// releasers counts the deliveries in progress. Each ends only once it has released all that is ready.
+	releasers atomic.Int32
 
 	// These need the write lock.
 	turn int     // the queue at which the next release begins, so that none is starved
@@ -34,6 +37,7 @@ type queue struct {
 	origin      causal.Origin
 	first, last uint64 // the counters of its edits
 	batches     []packed.Batch
+	early       bool // a batch before the first has been refused
 }
 
 // A Wait says that an origin's edits are parked until a dot arrives (R3).
@@ -77,13 +81,16 @@ func (p *parking) waits(last func(causal.Origin) uint64) (waits []Wait) {
 }
 
 // ends returns the last edit of each chosen queue that follows from a clock, and is waiting for some other origin's.
+// While a delivery is in progress, one that is ready counts too: it is being released in pieces, and need not come again.
 func (p *parking) ends(last func(causal.Origin) uint64, chosen func(causal.MemberID) bool) causal.Clock {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	ends := causal.Clock{}
+	ends, releasing := causal.Clock{}, p.releasers.Load() > 0
 	for i := range p.queues {
 		q := &p.queues[i]
-		if chosen(q.origin.Member()) && q.first <= last(q.origin)+1 && q.awaited.Counter > last(q.awaited.Origin) {
+		if !chosen(q.origin.Member()) {
+			continue
+		} else if releasing && !q.early || q.first <= last(q.origin)+1 && q.awaited.Counter > last(q.awaited.Origin) {
 			ends[q.origin] = q.last
 		}
 	}
@@ -147,6 +154,7 @@ func (p *parking) releaseFrom(q *queue, cover *history, deliver func(*arrival) b
 	const ahead, aheadBytes = 2, 256 // a batch has waited long enough to leave the processor's cache
 	a, n := &p.next, 0
 	var awaited causal.Dot
+	var readiness causal.Readiness
 	for ; n < len(q.batches); n++ {
 		if n+ahead < len(q.batches) {
 			plain := q.batches[n+ahead].Plain
@@ -154,7 +162,6 @@ func (p *parking) releaseFrom(q *queue, cover *history, deliver func(*arrival) b
 		}
 		a.Reset()
 		_ = a.parse(q.batches[n], &p.keys) // it has been parsed once
-		var readiness causal.Readiness
 		readiness, awaited = a.Readiness(cover.Last)
 		if readiness != causal.Duplicate && (readiness != causal.Ready || !deliver(a)) {
 			break
@@ -162,7 +169,7 @@ func (p *parking) releaseFrom(q *queue, cover *history, deliver func(*arrival) b
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	q.first, q.awaited = a.First.Counter, awaited
+	q.first, q.awaited, q.early = a.First.Counter, awaited, readiness == causal.Early
 	a.reset()
 	p.drop(q, n)
 	return n > 0
