@@ -80,11 +80,11 @@ func (r *refillRun) play(ctx context.Context, start time.Duration) (err error) {
 		return err
 	}
 	r.Network.Partition(shaper.Reset, []int{r.joiner.Index}, indexes(0, r.sender()))
-	return r.startJoiner(ctx)
+	return r.startJoiner(ctx, r.plan.End())
 }
 
-// startJoiner returns once the joiner is current.
-func (r *refillRun) startJoiner(ctx context.Context) (err error) {
+// startJoiner returns once the joiner is current, which must be by some time in the plan.
+func (r *refillRun) startJoiner(ctx context.Context, by time.Duration) (err error) {
 	r.joiner.Cores, r.joiner.Env = r.newcomer.Cores, append(r.joiner.Env, r.newcomer.Env...)
 	r.joiner.Flags = append(r.joiner.Flags, "--pprof", r.joiner.Pprof.String())
 	if r.client, err = r.Client(r.joiner); err != nil {
@@ -97,7 +97,7 @@ func (r *refillRun) startJoiner(ctx context.Context) (err error) {
 	}
 	profiled := make(chan error, 1)
 	go func() { profiled <- r.profileJoiner(ctx) }()
-	return errors.Join(r.awaitCurrent(ctx), <-profiled)
+	return errors.Join(r.awaitCurrent(ctx, by), <-profiled)
 }
 
 // profileJoiner saves the joiner's profile beside the one that --profile names.
@@ -109,8 +109,8 @@ func (r *refillRun) profileJoiner(ctx context.Context) error {
 }
 
 // awaitCurrent waits until the joiner has as many edits as its sender had at the poll before.
-func (r *refillRun) awaitCurrent(ctx context.Context) error {
-	for r.plan.Now() < r.plan.End() {
+func (r *refillRun) awaitCurrent(ctx context.Context, by time.Duration) error {
+	for r.plan.Now() < by {
 		sender, err := r.clients[r.sender()].Status(ctx)
 		if err := errors.Join(err, load.Sleep(ctx, refillPoll)); err != nil {
 			return err

@@ -30,7 +30,7 @@ type Rejoin struct {
 	Returning int           `default:"1" help:"Members that go away, and return together."`
 	InTurn    bool          `help:"They go away in turn, each before the last is back."`
 	Fault     string        `default:"cut" enum:"cut,down,none" help:"How they go away: cut, down or none. With none, --steal applies meanwhile, and otherwise afterwards."`
-	After     time.Duration `default:"1m" help:"Load after they return. It must outlast the catch-up."`
+	After     time.Duration `default:"1m" help:"Load after they return. The stream goes on until they are current, within --patience."`
 }
 
 // A rejoiner is one of the members that return.
@@ -71,7 +71,7 @@ func (b Rejoin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	last := rejoiners[len(rejoiners)-1]
 	var watched *load.Depot
 	scripts := []script{func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, r.plan.End()+r.Patience)
+		ctx, cancel := context.WithTimeout(ctx, r.plan.End()+2*r.Patience)
 		defer cancel()
 		return f.Run(ctx, r.plan, b.Rate-b.OwnRate, r.clients[0])
 	}, func(context.Context) (err error) { // its watch outlasts the scripts
@@ -89,7 +89,11 @@ func (b Rejoin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 			step := b.Duration / time.Duration(b.Returning+1)
 			j.away = report.Period{From: away.From + time.Duration(i)*step, To: away.From + time.Duration(i+2)*step}
 		}
-		scripts = append(scripts, func(ctx context.Context) error { return b.play(ctx, r, j, rejoiners) })
+		done := f.Prolong()
+		scripts = append(scripts, func(ctx context.Context) error {
+			defer done()
+			return b.play(ctx, r, j, rejoiners)
+		})
 	}
 	if err := r.drive(ctx, scripts...); err != nil {
 		return nil, err
@@ -97,6 +101,8 @@ func (b Rejoin) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	sender, result := r.depots[0].Close(), watched.Close()
 	if wrong := slices.Concat(sender.Wrong, result.Wrong); len(wrong) > 0 {
 		return nil, errors.New(wrong[0])
+	} else if err := f.AwaitLevel(ctx, r.clients[0]); err != nil {
+		return nil, err
 	}
 	shown := feeder.Shown(result, b.Rate-b.OwnRate)
 	printCourse(log, result, shown)
@@ -187,7 +193,7 @@ func (b Rejoin) play(ctx context.Context, r *rig, j *rejoiner, all []*rejoiner) 
 		var queries sync.WaitGroup
 		defer queries.Wait()
 		queries.Go(func() { j.unanswered = b.extras().longestUnanswered(querying, j.client, r.plan.Sample.Prefix()) })
-		for r.plan.Now() < r.plan.End() {
+		for r.plan.Now() < r.plan.End()+r.Patience {
 			fed, err := r.clients[0].Status(ctx)
 			if err := errors.Join(err, load.Sleep(ctx, 2*r.RoundTrip+refillPoll)); err != nil {
 				return err

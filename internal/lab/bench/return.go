@@ -22,7 +22,7 @@ import (
 type Return struct {
 	Feed  `embed:""`
 	Empty bool          `help:"It returns with no records."`
-	After time.Duration `default:"2m" help:"Load after it starts. It must outlast the catch-up."`
+	After time.Duration `default:"2m" help:"Load after it starts. The stream goes on until it is current, within --patience."`
 }
 
 // Measure runs the benchmark.
@@ -49,15 +49,17 @@ func (b Return) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	}
 	defer f.Close()
 	var stalled, sending footprint
+	done := f.Prolong()
 	err = r.drive(ctx, func(ctx context.Context) error {
+		defer done()
 		if err := r.until(ctx, start); err != nil {
 			return err
 		}
-		return run.startJoiner(ctx)
+		return run.startJoiner(ctx, r.plan.End()+r.Patience)
 	}, func(ctx context.Context) error {
 		return errors.Join(stalled.raise(ctx, r, start), sending.raise(ctx, r, r.plan.End()))
 	}, func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, r.plan.End()+r.Patience)
+		ctx, cancel := context.WithTimeout(ctx, r.plan.End()+2*r.Patience)
 		defer cancel()
 		return f.Run(ctx, r.plan, b.Rate-b.OwnRate, r.clients[0])
 	})
@@ -67,6 +69,8 @@ func (b Return) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	result := r.depots[0].Close()
 	if len(result.Wrong) > 0 {
 		return nil, errors.New(result.Wrong[0])
+	} else if err := f.AwaitLevel(ctx, r.clients[0]); err != nil {
+		return nil, err
 	}
 	r.say("checking the records")
 	if err := errors.Join(run.compareEnds(ctx), f.Audit(ctx, run.client, b.Audit)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -63,6 +64,8 @@ type Feeder struct {
 	models  models
 	terms   *annotator
 	books   *packing.Codebooks
+	// prolonged counts those who need the stream to go on.
+	prolonged atomic.Int32
 
 	mu    sync.Mutex
 	clock causal.Clock // covers what has been queued for the member, or heard from it
@@ -236,6 +239,12 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 			return err
 		}
 	}
+}
+
+// Prolong keeps the stream going until done is called, even past the plan's end.
+func (f *Feeder) Prolong() (done func()) {
+	f.prolonged.Add(1)
+	return func() { f.prolonged.Add(-1) }
 }
 
 // room returns how many more batches may wait for credit.

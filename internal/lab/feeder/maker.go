@@ -40,7 +40,7 @@ func (f *Feeder) makeStream(ctx context.Context, plan load.Plan, rate float64, s
 	mix, random := plan.Mix(0), rand.New(rand.NewPCG(plan.Seed, 0))
 	clock, hashes, author, edits := f.Seeded.Clock.Clone(), map[causal.Origin]causal.Hash{}, []byte("admin"), 0
 	due := func() time.Duration { return dueAt(edits, rate) }
-	for max(due(), plan.Now()) < plan.End() {
+	for max(due(), plan.Now()) < plan.End() || f.prolonged.Load() > 0 {
 		step := make([]made, 0, int(rate*stepTime.Seconds())/f.Batch+1)
 		for end := due() + stepTime; due() < end; edits += f.Batch {
 			m := made{writer: random.IntN(len(f.Origins)), due: due()}
