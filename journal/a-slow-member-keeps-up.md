@@ -83,8 +83,10 @@ The model now charges a link that is behind for what it passes over, and a sende
 `TestNoPairOfTroublesTrapsTheFleet` draws pairs of a surge, members down, a restart of all, longer delays, slow relays and a split, among 57 to 146 members with logs of 20 s.
 Of 26 seeds that were played to their end, 25 were live again within 58 s, and 19 of those within 20.
 
-**Seed 19 is a trap for one member, and is not fixed** (`-searches 19 -run Traps/19`). Ten of 69 members had a tenth of a core during a surge. Nine took a state delta and recovered. The tenth took none in the first 70 s, received about half of the load, and was two minutes behind when the load ended after 150 s.
-We have not traced why. We suspect `mayYetCome`, whose wait for logs begins again whenever any lost origin moves.
+**Seed 19 was a trap for one member,** and is now always played. Ten of 69 members had a tenth of a core during a surge, and fell off the end of their neighbours' logs. The last of them took no state delta for 110 s, and was two minutes behind when the load ended.
+
+It could always fetch a few origins from their authors' own logs, by bridges. Each that moved began the wait for logs again, though the other origins waited for those, and it received only half of the load.
+The wait now begins again only if the member lacks no more than when it began. That fleet is live after 52 s.
 
 ## Beside a starved relay
 
