@@ -83,10 +83,15 @@ func (db *DB) documentsAround(b *causal.Batch, i int) (before, after *document.D
 // sealDescribed completes what describeTerms has drafted. It needs the write lock.
 func (db *DB) sealDescribed(b *causal.Batch, at engine.Moment, f *causal.Frontier) {
 	for i := range b.Edits {
-		if e := &b.Edits[i]; len(e.Terms) > 0 && !db.eng.UnchangedSince(e.Key, at) {
-			e.Terms = nil
-		} else {
-			db.sealTerms(e, f)
-		}
+		db.sealTermsAsOf(&b.Edits[i], at, f)
 	}
+}
+
+// sealTermsAsOf is sealTerms for terms that were drafted from a record as it was at a moment, or later. It drops their rows if
+// the record may have changed since. Brief terms come of the edit alone.
+func (db *DB) sealTermsAsOf(e *causal.Edit, at engine.Moment, f *causal.Frontier) {
+	if len(e.Terms) > len(causal.BriefTerms{}) && !db.eng.UnchangedSince(e.Key, at) {
+		e.Terms = nil
+	}
+	db.sealTerms(e, f)
 }

@@ -47,7 +47,7 @@ func (c *draftCost) add(bytes int) error {
 }
 
 // draft makes a request's encoded batch this origin's next edits, and returns their answers. It is an engine.Write's Draft.
-func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal.Frontier) ([]answer, error) {
+func (db *DB) draft(b *causal.Batch, req Request, held lookahead[shape], frontier *causal.Frontier) ([]answer, error) {
 	members := db.members.Roster()
 	if err := checkRevoked(members, req.Ops); err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 	answers := make([]answer, len(req.Ops))
 	var cost draftCost
 	for i, op := range req.Ops {
-		p, err := db.prepare(op, held[i], frontier, b.First.Origin, &cost)
+		p, err := db.prepare(op, held.records[i], frontier, b.First.Origin, &cost)
 		if err != nil {
 			return nil, err
 		} else if p.refusal == nil && p.origin != b.First.Origin {
@@ -66,7 +66,11 @@ func (db *DB) draft(b *causal.Batch, req Request, held []shape, frontier *causal
 		p.edit.Key, p.edit.Value = op.Key, b.Edits[i].Value
 		p.edit.Contested = p.edit.Contested || req.Behind
 		b.Edits[i], answers[i] = p.edit, answer{p.answer(b.Dot(i)), p.siblings}
-		db.sealTerms(&b.Edits[i], frontier)
+		if held.records[i].prepared != nil { // such a draft outlives a peer's edit of its record
+			db.sealTermsAsOf(&b.Edits[i], held.at, frontier)
+		} else {
+			db.sealTerms(&b.Edits[i], frontier)
+		}
 		if e := &b.Edits[i]; !e.Versionless { // a draft knows what the version inherits, and not who writes it
 			e.Cite(causal.Byline{Name: req.Author}, req.cited[i].With(causal.CitationsIn([]byte(e.Author))))
 		}

@@ -221,7 +221,7 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 			return nil, err
 		}
 		batch.First = first
-		idempotency.answers, err = db.draft(&batch, req, held.records, f)
+		idempotency.answers, err = db.draft(&batch, req, held, f)
 		return &batch, err
 	}
 	write.Note = func(head causal.Head) []byte {

@@ -66,6 +66,9 @@ type Feeder struct {
 	books   *packing.Codebooks
 	// prolonged counts those who need the stream to go on.
 	prolonged atomic.Int32
+	// drafting is held from an edit's draft until its terms are sealed, so that the models and the annotator have had the
+	// same edits. It is taken after mu.
+	drafting sync.Mutex
 
 	mu    sync.Mutex
 	clock causal.Clock // covers what has been queued for the member, or heard from it
@@ -161,6 +164,8 @@ func (f *Feeder) hear(p *peer, b *causal.Batch) error {
 		return nil
 	}
 	f.clock.Raise(b.Last())
+	f.drafting.Lock()
+	defer f.drafting.Unlock()
 	f.terms.note(b)
 	return f.models.hear(b)
 }

@@ -55,7 +55,7 @@ func (f *Feeder) makeStream(ctx context.Context, plan load.Plan, rate float64, s
 			clock.Raise(m.Last())
 			step = append(step, m)
 		}
-		if err := f.draft(step); err != nil {
+		if err := f.draftWithTerms(step); err != nil {
 			return err
 		}
 		for i := range step {
@@ -63,7 +63,6 @@ func (f *Feeder) makeStream(ctx context.Context, plan load.Plan, rate float64, s
 			if m.Follows = hashes[m.First.Origin]; m.First.Counter == 1 {
 				m.Follows = causal.FirstLink(m.First.Origin)
 			}
-			f.terms.seal(&m.Batch)
 			m.encoded = m.Append(make([]byte, 0, 192))
 			hashes[m.First.Origin] = causal.HashOf(m.encoded)
 		}
@@ -72,6 +71,19 @@ func (f *Feeder) makeStream(ctx context.Context, plan load.Plan, rate float64, s
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+	return nil
+}
+
+// draftWithTerms lets none of the real member's edits come between a draft and its seal.
+func (f *Feeder) draftWithTerms(step []made) error {
+	f.drafting.Lock()
+	defer f.drafting.Unlock()
+	if err := f.draft(step); err != nil {
+		return err
+	}
+	for i := range step {
+		f.terms.seal(&step[i].Batch)
 	}
 	return nil
 }

@@ -111,10 +111,21 @@ func (a *Annotator) Seal(e *causal.Edit, f *causal.Frontier) {
 	if a.announces(len(f.Clock)) {
 		e.Terms, a.announced, a.announcedAfter = appendAnnouncement(nil, c.id, f.Clock), time.Now(), a.window.listed
 	} else if len(drafted) > 0 && id(drafted) == c.id {
-		if r := a.choose(f); r != nil && a.window.unchanged(hashKey(e.Key), r) {
-			e.Terms = slices.Concat(r.id[:], drafted[idBytes:])
-		}
+		e.Terms = a.place(drafted[idBytes:], e.Key, f)
 	}
+}
+
+// place returns the terms that say where a key's drafted changes hold, or nil if the window cannot tell.
+func (a *Annotator) place(changes []byte, key string, f *causal.Frontier) []byte {
+	r := a.choose(f)
+	if r == nil {
+		return nil
+	}
+	beyond, known := a.window.beyond(hashKey(key), r)
+	if !known {
+		return nil
+	}
+	return beyond.append(slices.Concat(r.id[:], changes))
 }
 
 // hasSpread reports whether the tuning's spread has passed since a time, at which the window's count was listed.

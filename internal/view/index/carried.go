@@ -84,8 +84,10 @@ func (f *follower) take(e *causal.Edit, dot causal.Dot, position uint64, indexes
 	c, hash := &f.carried, hashKey(e.Key)
 	if named, touched, rows := splitTerms(e.Terms); touched != 0 {
 		r := c.window.reference(named)
-		taken = r != nil && r.within(c.covers) && c.window.unchanged(hash, r) &&
-			max(c.ahead[hash], c.readTo) < position && !f.queue.has(e.Key) && f.parseChanges(touched, rows, dot, indexes)
+		if r != nil && r.within(c.covers) && max(c.ahead[hash], c.readTo) < position && !f.queue.has(e.Key) {
+			stated, usable := f.parseChanges(touched, rows, dot, indexes)
+			taken = usable && c.window.agrees(hash, r, stated)
+		}
 		if taken {
 			f.applyChanges(e.Key, touched, position, indexes)
 			f.set.carriedEdits.Add(1)
@@ -97,17 +99,19 @@ func (f *follower) take(e *causal.Edit, dot causal.Dot, position uint64, indexes
 	return taken
 }
 
-// parseChanges reports whether an edit's rows are well formed, and the indexes that they are for can take them.
-func (f *follower) parseChanges(touched uint64, rows []byte, dot causal.Dot, indexes []*index) bool {
+// parseChanges returns the digest that follows an edit's rows. They are usable if they are well formed, and the indexes
+// that they are for can take them.
+func (f *follower) parseChanges(touched uint64, rows []byte, dot causal.Dot, indexes []*index) (_ digest, usable bool) {
 	c, r, text := &f.carried, codec.NewReader(rows), string(rows)
 	c.changes = slices.Grow(c.changes[:0], len(indexes))[:len(indexes)]
 	for i := range eachBit(touched) {
 		if i >= len(indexes) || !indexes[i].rowsAreRight() {
-			return false
+			return 0, false
 		}
 		c.changes[i].read(r, text, len(indexes[i].Fields), dot)
 	}
-	return r.Done() == nil
+	stated := readDigest(r)
+	return stated, r.Done() == nil
 }
 
 func (f *follower) applyChanges(key string, touched, position uint64, indexes []*index) {

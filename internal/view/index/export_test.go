@@ -37,6 +37,19 @@ func (s *Set) NeverAnnounce() {
 	s.annotator.tuning, s.annotator.announced = tuning{spread: time.Hour}, time.Now()
 }
 
+// AfterDrafts has a call follow each draft of a patch. That of a large document holds no lock.
+func (s *Set) AfterDrafts(call func()) { s.db.SetAnnotator(interruptedAnnotator{s.annotator, call}) }
+
+type interruptedAnnotator struct {
+	*Annotator
+	after func()
+}
+
+func (a interruptedAnnotator) Draft(key string, doc *document.Document, w document.Write) (document.Drafted, error) {
+	defer a.after()
+	return a.Annotator.Draft(key, doc, w)
+}
+
 // Audit checks that each index has just the entries that its digest stands for.
 func (s *Set) Audit(ctx context.Context) (err error) {
 	for _, ix := range s.all() {

@@ -12,12 +12,12 @@ import (
 
 // An edit's terms have one of three forms:
 //
-//	catalog's ID                              the edit changes no index of that catalog
-//	reference's ID, indexes, [old, new]...    it changes the rows of the indexes whose bits are set, from old to new
-//	catalog's ID, zero, clock                 it announces a reference, and says nothing of itself
+//	catalog's ID                                        the edit changes no index of that catalog
+//	reference's ID, indexes, [old, new]..., [digest]    it changes the rows of the indexes whose bits are set, from old to new
+//	catalog's ID, zero, clock                           it announces a reference, and says nothing of itself
 //
-// An edit with no terms says nothing either. The old rows are those that the document has under the reference's
-// clock, and at the edit's origin. See window for who may use them.
+// An edit with no terms says nothing either. The old rows are those that the document has at the edit's origin. They come
+// of the edits under the reference's clock, and of those that the digest stands for. See window for who may use them.
 
 const (
 	// idBytes makes it unlikely that any member of 600 ever takes one ID for another.
@@ -39,6 +39,22 @@ func splitTerms(terms []byte) (_ id, indexes uint64, rest []byte) {
 		return id{}, 0, nil
 	}
 	return id(terms), indexes, r.Rest()
+}
+
+// append leaves out the digest of no edits, which is most keys'.
+func (d digest) append(b []byte) []byte {
+	if d == 0 {
+		return b
+	}
+	return codec.AppendFixed(b, uint64(d))
+}
+
+// readDigest reads what follows an edit's changes.
+func readDigest(r *codec.Reader) digest {
+	if !r.More() {
+		return 0
+	}
+	return digest(r.Fixed())
 }
 
 func appendAnnouncement(b []byte, catalog id, clock causal.Clock) []byte {

@@ -156,6 +156,38 @@ func TestAnIncrementDoesNotBringACountThatHasYetToArrive(t *testing.T) {
 	}
 }
 
+func TestAKeyThatIsEditedAgainAndAgainNeedsNoRead(t *testing.T) {
+	withReference(t, []string{"/digit", "/uses"}, func(t *testing.T, origin, receiver *depot) {
+		receiver.indexes.NeverAnnounce()
+		receiver.follow()
+		before := receiver.indexes.Edits()
+		for n := range 10 {
+			origin.patch("0001", fmt.Sprintf(`{"digit":"from the origin %d","uses":{"$inc":1}}`, n))
+			receiver.Replay(origin.Depot)
+			receiver.patch("0001", fmt.Sprintf(`{"digit":"from the receiver %d"}`, n))
+			origin.Replay(receiver.Depot)
+		}
+		if receiver.follow(); receiver.indexes.Edits() != (index.Edits{Carried: before.Carried + 20, LookedUp: before.LookedUp}) {
+			t.Errorf("20 edits took the counts from %+v to %+v", before, receiver.indexes.Edits())
+		}
+	})
+}
+
+// A large document's patch is drafted without the write lock, and is made even if a peer's edit comes meanwhile.
+func TestAnEditCarriesNoRowsFromBeforeAnEditThatCameDuringItsDraft(t *testing.T) {
+	withReference(t, []string{"/uses"}, func(t *testing.T, origin, receiver *depot) {
+		receiver.indexes.NeverAnnounce()
+		origin.patch("0001", fmt.Sprintf(`{"note":%q}`, strings.Repeat("long ", kv.SmallDocumentBytes/4)))
+		receiver.Replay(origin.Depot)
+		receiver.patch("0001", `{"uses":{"$inc":10}}`)
+		origin.indexes.AfterDrafts(func() { origin.MustDeliver(receiver.LastBatch()) })
+		origin.patch("0001", `{"uses":{"$inc":100}}`)
+		origin.follow()
+		receiver.Replay(origin.Depot)
+		receiver.follow()
+	})
+}
+
 func TestAValueThatWasRemovedBeforeItArrivedGetsNoEntry(t *testing.T) {
 	withReference(t, []string{"/digit"}, func(t *testing.T, origin, receiver *depot) {
 		third := newDepot(t, 3)

@@ -1,9 +1,12 @@
 package index
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"depotledger.example/depot/internal/causal"
 )
@@ -26,15 +29,15 @@ type reference struct {
 	listed  uint32 // the window's count when it was heard
 }
 
-// A window tells, with no read, that a document's indexed fields are just as they are under a reference's clock.
+// A window tells, with no read, which edits have made a document's indexed fields what they are.
 //
-// That is so if the replica has every edit under the clock, and no other edit of the key that may change an index.
+// If the replica has every edit under a reference's clock, they are those, and the key's edits beyond it that may change an index.
 // The window lists the latest such edits of all keys. Its invariant: floor covers every such edit that is not listed,
 // and each of its references covers floor. So only the listed ones can lie beyond a reference.
 //
-// An origin asks its window before it lets an edit name a reference, and each receiver asks its own. If both say yes,
-// they had the same rows before the edit, since equal clocks mean equal data (R33). No answer depends on the time.
-// See journal/terms-in-edits.md.
+// An edit names a reference, and gives a digest of the edits that its origin's window lists beyond that. A receiver whose
+// window gives the same digest had the same rows before the edit, since equal edits mean equal data (R33).
+// No answer depends on the time. See journal/terms-in-edits.md and journal/rows-through-a-surge.md.
 type window struct {
 	catalog     *catalog
 	retirements func() *causal.Retirements
@@ -154,27 +157,41 @@ func (r *reference) within(covers func(causal.Dot) bool) bool {
 	return len(r.lacking) == 0
 }
 
-// unchanged reports whether the key with a hash has had no edit beyond one of the references that may change an index.
-func (w *window) unchanged(hash uint32, r *reference) bool {
-	if !w.settled() {
-		return false
-	} else if len(w.ring) == 0 {
-		return true
+// A digest stands for a set of edits. It is the sum of their dots' hashes, and so is zero for none.
+type digest uint64
+
+func digestOf(d causal.Dot) digest {
+	var b [2 * binary.MaxVarintLen64]byte
+	return digest(xxhash.Sum64(d.Append(b[:0])))
+}
+
+// beyond returns the edits of the key with a hash that may change an index, and that one of the references does not cover.
+// They may include another key's with that hash.
+func (w *window) beyond(hash uint32, r *reference) (edits digest, known bool) {
+	if !w.settled() || len(w.ring) == 0 {
+		return 0, w.settled()
 	}
 	age := w.listed - *w.bucket(hash)
 	for range chainMax {
 		if age >= uint32(len(w.ring)) {
-			return true
+			return edits, true
 		}
 		e := w.at(w.listed - age)
 		if e.hash == hash && !r.clock.Covers(e.dot) {
-			return false
-		} else if e.back == 0 {
-			return true
+			edits += digestOf(e.dot)
+		}
+		if e.back == 0 {
+			return edits, true
 		}
 		age += e.back
 	}
-	return false
+	return 0, false
+}
+
+// agrees reports whether a key has had just the edits beyond a reference that a digest stands for.
+func (w *window) agrees(hash uint32, r *reference, stated digest) bool {
+	edits, known := w.beyond(hash, r)
+	return known && edits == stated
 }
 
 var keySeed = maphash.MakeSeed()

@@ -30,13 +30,13 @@ func (w *window) announce(clock causal.Clock) id {
 
 func (w *window) says(hash uint32, named id) bool {
 	r := w.reference(named)
-	return r != nil && w.unchanged(hash, r)
+	return r != nil && w.agrees(hash, r, 0)
 }
 
 // The model keeps every edit. References are earlier or later clocks, with some origins held back.
 func TestAWindowNeverCallsAChangedKeyUnchanged(t *testing.T) {
 	const origins, keys = 4, 40
-	agreed := 0
+	agreed, changed := 0, 0
 	for seed := range uint64(200) {
 		random, w := rand.New(rand.NewPCG(seed, 0)), newWindow(4<<(seed%6), nil)
 		clock, edits, references := causal.Clock{}, map[uint32][]causal.Dot{}, map[id]causal.Clock{}
@@ -63,21 +63,28 @@ func TestAWindowNeverCallsAChangedKeyUnchanged(t *testing.T) {
 				w.apply(key, edits[key][len(edits[key])-1])
 			}
 			for _, r := range w.references {
-				if !r.within(clock.Covers) || !w.unchanged(key, r) {
+				got, known := w.beyond(key, r)
+				if !r.within(clock.Covers) || !known {
 					continue
 				}
-				same := clock.CoversAll(references[r.id])
+				var want digest
 				for _, dot := range edits[key] {
-					same = same && references[r.id].Covers(dot)
+					if !references[r.id].Covers(dot) {
+						want += digestOf(dot)
+					}
 				}
-				if agreed++; !same {
-					t.Fatalf("seed %d: at %v, the key with the edits %v is said to be as at %v", seed, clock, edits[key], r.clock)
+				if got != want || !clock.CoversAll(references[r.id]) {
+					t.Fatalf("seed %d: at %v, the key with the edits %v is said to have %x beyond %v", seed, clock, edits[key], got, r.clock)
+				} else if got == 0 {
+					agreed++
+				} else {
+					changed++
 				}
 			}
 		}
 	}
-	if agreed < 50_000 {
-		t.Errorf("only %d keys were said to be unchanged", agreed)
+	if agreed < 50_000 || changed < 50_000 {
+		t.Errorf("only %d keys were said to be unchanged, and %d to have some edits", agreed, changed)
 	}
 }
 
