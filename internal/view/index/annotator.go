@@ -12,7 +12,7 @@ import (
 // tuning says how references are announced and kept. No answer depends on it, and only tests use another than usualTuning.
 type tuning struct {
 	// spread is how long a reference and all its edits take to reach nearly every member. An edit prefers one that is
-	// so old, and none is announced sooner after the last. In a flood, a sixth of a window's edits counts for as much.
+	// so old, and none is announced sooner after the last. In a flood, floodEdits count for as much.
 	spread time.Duration
 	// An edit that may change an index announces a reference with a chance of one in editsPerOrigin times the clock's
 	// length. So the cluster needs nobody to choose the announcer, and references add about a byte to such an edit.
@@ -42,15 +42,15 @@ type Annotator struct {
 
 // NewAnnotator returns one for some indexes, in the order of their names, at a replica whose origins never retire.
 func NewAnnotator(declarations []Declaration) *Annotator {
-	a := newAnnotator(func() bool { return true }, func() *causal.Retirements { return nil })
+	a := newAnnotator(windowEditsMax, func() bool { return true }, func() *causal.Retirements { return nil })
 	a.setCatalog(newCatalog(declarations))
 	return a
 }
 
-func newAnnotator(enabled func() bool, retirements func() *causal.Retirements) *Annotator {
+func newAnnotator(capacity int, enabled func() bool, retirements func() *causal.Retirements) *Annotator {
 	return &Annotator{
 		enabled: enabled, tuning: usualTuning, random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
-		window: window{retirements: retirements, capacity: windowEdits},
+		window: window{retirements: retirements, capacity: capacity},
 	}
 }
 
@@ -130,7 +130,7 @@ func (a *Annotator) place(changes []byte, key string, f *causal.Frontier) []byte
 
 // hasSpread reports whether the tuning's spread has passed since a time, at which the window's count was listed.
 func (a *Annotator) hasSpread(since time.Time, listed uint32) bool {
-	return int(a.window.listed-listed) >= a.window.capacity/6 || time.Since(since) >= a.tuning.spread
+	return a.window.listed-listed >= floodEdits || time.Since(since) >= a.tuning.spread
 }
 
 func (a *Annotator) announces(origins int) bool {

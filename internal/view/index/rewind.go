@@ -8,7 +8,7 @@ import (
 )
 
 // rewindTime is longer than edits go on naming a reference. In a flood, rewindEntries of the log count for as much.
-const rewindTime, rewindEntries = 8 * time.Second, 4 * windowEdits
+const rewindTime, rewindEntries = 8 * time.Second, 4 * windowEditsMin
 
 // rewindsMax bounds those that wait for a follower which is far behind. Each has a clock.
 const rewindsMax = 64

@@ -103,7 +103,8 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 	s.follower, s.failures.Interval = follower{set: s, run: db.NewRun()}, 10*time.Minute
 	s.follower.run.Keys = new(codec.Texts)
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	s.annotator = newAnnotator(func() bool { return eng.Format().Level() == format.Current }, eng.Store().Retirements)
+	enabled := func() bool { return eng.Format().Level() == format.Current }
+	s.annotator = newAnnotator(windowEdits(eng.Options().Memory), enabled, eng.Store().Retirements)
 	s.follower.carried.window = s.annotator.window
 	eng.OnUnlogged(func(u engine.Unlogged) {
 		s.annotator.forget()

@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -12,13 +13,22 @@ import (
 )
 
 const (
-	// windowEdits is ten seconds of the full load on three indexes, and takes 4 MiB.
-	windowEdits = 1 << 17
-	// referencesMax bounds those that a window keeps. They come every few seconds.
-	referencesMax = 12
+	// A window lists an edit for each windowMemoryEach of the member's memory, within these bounds. An edit's rows are of no use
+	// unless it spans the delays of the edit and of its reference together. The least is ten seconds of the full load on three
+	// indexes, and takes 4 MiB. The most is twenty seconds of four times that load, and takes 25.
+	windowEditsMin, windowEditsMax, windowMemoryEach = 1 << 17, 1 << 20, 1 << 10
+	// References come every few seconds, or in a flood every floodEdits. A window keeps as many as it spans then, or referencesMin.
+	floodEdits, referencesMin = windowEditsMin / 6, 12
+	// bucketsMax suits the edits of a few seconds, beyond which few questions look.
+	bucketsMin, bucketsMax = 64, 2 * windowEditsMin
 	// chainMax bounds the entries that one question looks at. A longer chain is a hot key's.
 	chainMax = 64
 )
+
+// windowEdits returns the capacity of a window at a member with some memory.
+func windowEdits(memory int64) int {
+	return 1 << (bits.Len64(uint64(min(max(memory/windowMemoryEach, windowEditsMin), windowEditsMax))) - 1)
+}
 
 // A reference is a clock that an edit has announced, so that later edits can name it in a few bytes.
 type reference struct {
@@ -27,6 +37,7 @@ type reference struct {
 	lacking []causal.Dot // the entries of clock that the replica is not yet known to have
 	heardAt time.Time
 	listed  uint32 // the window's count when it was heard
+	covered uint32 // the clock covers every edit that the window listed up to this count
 }
 
 // A window tells, with no read, which edits have made a document's indexed fields what they are.
@@ -47,7 +58,6 @@ type window struct {
 	// before has, for each origin, the counter before its first noted edit. It is nil once the window has settled.
 	before     causal.Clock
 	references []*reference // oldest first
-	shared     causal.Clock // what they all cover, or nil until that is next needed
 
 	// The listed edits are a ring. The latest of each bucket of keys leads to the earlier ones.
 	ring    []listedEdit
@@ -110,7 +120,7 @@ func (w *window) hear(e *causal.Edit) bool {
 	if r == nil {
 		return false
 	}
-	r.heardAt, r.listed = time.Now(), w.listed
+	r.heardAt, r.listed, r.covered = time.Now(), w.listed, w.listed-uint32(len(w.ring))
 	return w.adopt(r)
 }
 
@@ -119,9 +129,28 @@ func (w *window) adopt(r *reference) bool {
 	if w.settled() && !r.clock.CoversAll(w.floor) && !w.retire(r) {
 		return false
 	}
-	w.references, w.shared = append(w.references, r), nil
-	w.references = slices.Delete(w.references, 0, max(len(w.references)-referencesMax, 0))
+	for _, earlier := range slices.Backward(w.references) {
+		if r.clock.CoversAll(earlier.clock) {
+			r.covered = earlier.covered
+			break
+		}
+	}
+	const passedMax = 1 << 16 // about a millisecond's worth
+	w.passCovered(r, w.doubted(r)-min(w.doubted(r), passedMax))
+	w.references = append(w.references, r)
+	w.references = slices.Delete(w.references, 0, max(len(w.references)-max(referencesMin, w.capacity/floodEdits), 0))
 	return true
+}
+
+// doubted returns how many of the latest listed edits a reference may not cover.
+func (w *window) doubted(r *reference) uint32 { return min(w.listed-r.covered, uint32(len(w.ring))) }
+
+// passCovered lowers that number as far as it can, until it is no more than least.
+func (w *window) passCovered(r *reference, least uint32) {
+	r.covered = w.listed - w.doubted(r)
+	for w.listed-r.covered > least && r.clock.Covers(w.at(r.covered+1).dot) {
+		r.covered++
+	}
 }
 
 // retire reports whether a reference covers the floor by way of retirements. If so, its clock becomes the floor.
@@ -171,9 +200,9 @@ func (w *window) beyond(hash uint32, r *reference) (edits digest, known bool) {
 	if !w.settled() || len(w.ring) == 0 {
 		return 0, w.settled()
 	}
-	age := w.listed - *w.bucket(hash)
+	age, doubted := w.listed-*w.bucket(hash), w.doubted(r)
 	for range chainMax {
-		if age >= uint32(len(w.ring)) {
+		if age >= doubted {
 			return edits, true
 		}
 		e := w.at(w.listed - age)
@@ -221,16 +250,16 @@ func (w *window) note(hash uint32, dot causal.Dot) {
 }
 
 // floorAhead puts some of the edits after the oldest under the floor, as far as that costs no reference.
-// One at a time, each would find both clocks gone from the processor's cache.
+// One at a time, each would find the clocks gone from the processor's cache.
 func (w *window) floorAhead() {
-	const aheadShare = 32
-	for w.floored < w.capacity/aheadShare && (len(w.references) == 0 || w.shared != nil) {
-		dot := w.at(w.listed + 2 + uint32(w.floored)).dot
-		if len(w.references) > 0 && !w.shared.Covers(dot) {
-			return
-		}
-		w.floor.Raise(dot)
-		w.floored++
+	const aheadShare, aheadMax = 32, 4096
+	kept := uint32(w.capacity - 1 - min(w.capacity/aheadShare, aheadMax))
+	for _, r := range w.references {
+		w.passCovered(r, kept)
+		kept = max(kept, w.doubted(r))
+	}
+	for ; w.floored < w.capacity-1-int(kept); w.floored++ {
+		w.floor.Raise(w.at(w.listed + 2 + uint32(w.floored)).dot)
 	}
 }
 
@@ -247,8 +276,10 @@ func (w *window) link(hash uint32, dot causal.Dot) {
 
 // grow adds a place to a ring that is not full yet.
 func (w *window) grow() {
-	const bucketsMin = 64
-	if w.ring = append(w.ring, listedEdit{}); 2*len(w.ring) <= len(w.buckets) {
+	if len(w.ring) == windowEditsMin { // or growing would copy it again and again, with the write lock
+		w.ring = slices.Grow(w.ring, w.capacity-len(w.ring))
+	}
+	if w.ring = append(w.ring, listedEdit{}); min(2*len(w.ring), bucketsMax) <= len(w.buckets) {
 		return
 	}
 	w.buckets, w.listed = make([]uint32, max(2*len(w.buckets), bucketsMin)), 0
@@ -260,20 +291,10 @@ func (w *window) grow() {
 // drop puts a listed edit under the floor, and gives up the references that do not cover it.
 // It declines if that would cost even the newest. The edit is then usually one that this member made while it was cut off.
 func (w *window) drop(dot causal.Dot) (dropped bool) {
-	if len(w.references) > 0 && w.shared == nil {
-		w.shared = w.references[0].clock.Clone()
-		for _, r := range w.references[1:] {
-			w.shared.Meet(r.clock)
-		}
+	if n := len(w.references); n > 0 && w.credit > 0 && !w.references[n-1].clock.Covers(dot) && w.retirements().Last(dot.Origin) == 0 {
+		return false
 	}
-	if len(w.references) > 0 && !w.shared.Covers(dot) {
-		newest := w.references[len(w.references)-1]
-		if w.credit > 0 && !newest.clock.Covers(dot) && w.retirements().Last(dot.Origin) == 0 {
-			return false
-		}
-		w.references = slices.DeleteFunc(w.references, func(r *reference) bool { return !r.clock.Covers(dot) })
-		w.shared = nil
-	}
+	w.references = slices.DeleteFunc(w.references, func(r *reference) bool { return !r.clock.Covers(dot) })
 	w.floor.Raise(dot)
 	return true
 }

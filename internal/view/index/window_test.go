@@ -56,6 +56,9 @@ func TestAWindowNeverCallsAChangedKeyUnchanged(t *testing.T) {
 				for i := range w.buckets {
 					w.buckets[i] += shift
 				}
+				for _, r := range w.references {
+					r.covered += shift
+				}
 				w.listed += shift
 			default:
 				clock[origin]++
