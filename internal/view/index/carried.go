@@ -2,7 +2,6 @@ package index
 
 import (
 	"iter"
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -11,9 +10,6 @@ import (
 	"depotledger.example/depot/internal/codec"
 )
 
-// aheadMax bounds the keys that a follower remembers to have read ahead of their edits.
-const aheadMax = 1 << 18
-
 // carried is the follower's state for the edits that carry their rows, and so need no read.
 type carried struct {
 	window window
@@ -21,13 +17,8 @@ type carried struct {
 	// The window settles on clock once the follower has passed the position settleAt.
 	clock    causal.Clock
 	settleAt uint64
-	// ahead has the keys whose rows were read at a later position than the follower's, and those positions.
-	// Such a row already has edits that are still to be followed.
-	ahead   map[uint32]uint64
-	aheadTo uint64 // the latest of those
-	// readTo is the same for any row that was saved before this start.
-	readTo  uint64
-	changes []change // of the edit in hand
+	ahead    readAhead
+	changes  []change // of the edit in hand
 }
 
 // forget comes whenever rows may have changed in some other way than by following an edit.
@@ -35,7 +26,7 @@ func (f *follower) forget() {
 	c := &f.carried
 	c.window.reset(f.catalog)
 	c.seen.Clear()
-	c.clock, c.settleAt, c.ahead = nil, math.MaxUint64, map[uint32]uint64{}
+	c.clock, c.settleAt, c.ahead.keys = nil, math.MaxUint64, map[uint32]uint64{}
 }
 
 // settle lets the window settle as soon as it can. It comes before each run of edits.
@@ -64,27 +55,12 @@ func (c *carried) noteBatch(b *causal.Batch) {
 
 func (c *carried) covers(d causal.Dot) bool { return d.Counter <= c.seen.Get(d.Origin) }
 
-// noteAhead says that a key's rows have been read at a position that the follower has yet to reach.
-func (f *follower) noteAhead(key string, position uint64) {
-	c, hash := &f.carried, hashKey(key)
-	if c.aheadTo <= f.reached && len(c.ahead) > 0 {
-		c.ahead = map[uint32]uint64{}
-	}
-	if c.ahead[hash], c.aheadTo = position, position; len(c.ahead) < aheadMax { // moments only move on
-		return
-	}
-	maps.DeleteFunc(c.ahead, func(_ uint32, position uint64) bool { return position <= f.reached })
-	if len(c.ahead) > aheadMax/2 {
-		f.forget()
-	}
-}
-
 // take notes an edit that may change an index. If it carries rows that hold here, take applies them, and reports that.
 func (f *follower) take(e *causal.Edit, dot causal.Dot, position uint64, indexes []*index) (taken bool) {
 	c, hash := &f.carried, hashKey(e.Key)
 	if named, touched, rows := splitTerms(e.Terms); touched != 0 {
 		r := c.window.reference(named)
-		if r != nil && r.within(c.covers) && max(c.ahead[hash], c.readTo) < position && !f.queue.has(e.Key) {
+		if r != nil && r.within(c.covers) && !c.ahead.has(hash, position) && !f.queue.has(e.Key) {
 			stated, usable := f.parseChanges(touched, rows, dot, indexes)
 			taken = usable && c.window.agrees(hash, r, stated)
 		}

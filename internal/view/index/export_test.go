@@ -123,6 +123,30 @@ func (s *Set) FollowOneStep() (held, limit int64) {
 	return s.all()[0].memtableBytes, s.memtableBytes(1)
 }
 
+// SaveBehind needs Paused, and indexes that had caught up. It follows only so many batches, and saves the indexes as they are then.
+func (s *Set) SaveBehind(ctx context.Context, batches uint64) error {
+	now, err := s.db.Moment(ctx, false)
+	if err != nil {
+		return err
+	}
+	defer now.Close()
+	f, indexes := &s.follower, s.all()
+	for _, ix := range indexes {
+		ix.Seen = now.Session()
+	}
+	f.pending, err = f.log.NextUntil(min(f.reached+batches, now.Position), nil)
+	for len(f.pending) > 0 {
+		events, _ := f.followRun(now, indexes)
+		f.reached, f.pending = f.pending[events-1].Position, f.pending[events:]
+	}
+	for _, ix := range indexes {
+		ix.Position = f.reached
+		ix.flush()
+		err = errors.Join(err, ix.tree.Await(ctx, ix.lastFlush))
+	}
+	return err
+}
+
 // CompareWithDocuments checks every row and entry of the indexes, which must be ready, against the merged documents.
 func (s *Set) CompareWithDocuments(ctx context.Context) error {
 	digests, err := s.Digests(ctx, false)

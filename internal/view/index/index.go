@@ -55,7 +55,8 @@ type checkpoint struct {
 	Decoded bool
 	// Removed counts the entries that have gone since a scrub last had the whole index rewritten.
 	Removed uint64
-	Rewind  *rewind `json:",omitempty"`
+	Rewind  *rewind     `json:",omitempty"`
+	Ahead   *savedAhead `json:",omitempty"`
 }
 
 // An index is this member's copy of one, from its opening until it is dropped or fails.
@@ -81,6 +82,7 @@ type index struct {
 	// The set's lock guards the rest.
 	checkpoint
 	unsynced *unsynced // the set's
+	follower *follower // the set's
 	// leased says that a query has Version, so the next change must begin another.
 	leased bool
 	// A document that has no row may have been read as late as emptiedAt. See row.readAt.
@@ -113,7 +115,7 @@ func (s *Set) openIndex(d Declaration, now *kv.Moment) *index {
 func (s *Set) openIndexIn(dir string, d Declaration, now *kv.Moment) *index {
 	ix := &index{shape: shapeOf(d), opening: rand.Uint64(), opened: time.Now(), flushedAt: time.Now()}
 	ix.ctx, ix.fail = context.WithCancelCause(s.ctx)
-	ix.unsynced, ix.leases.held = &s.unsynced, map[version]lease{}
+	ix.unsynced, ix.follower, ix.leases.held = &s.unsynced, &s.follower, map[version]lease{}
 	ix.memtableLimit = func() int64 { return s.memtableBytes(len(s.all())) }
 	err := s.load(ix, dir, now)
 	if isDamage(err) {
@@ -209,7 +211,7 @@ func (ix *index) flush() {
 	if len(ix.writes) > 0 {
 		panic("flush an index whose checkpoint is ahead of its tree")
 	}
-	ix.Opening = ix.opening
+	ix.Opening, ix.Ahead = ix.opening, ix.follower.aheadOf(ix)
 	metadata, _ := json.Marshal(ix.checkpoint) // it has only numbers and text
 	ix.lastFlush = ix.tree.Freeze(metadata)
 	ix.memtableBytes, ix.flushedAt, ix.redo, ix.flushedTo = 0, time.Now(), 0, ix.Position

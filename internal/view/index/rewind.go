@@ -62,16 +62,17 @@ func (f *follower) advanceRewinds() {
 // rewindToSaved has a follower that is opening its first indexes begin at the earliest of their rewinds, if the log has that.
 func (f *follower) rewindToSaved() {
 	var earliest *rewind
-	var readTo uint64
 	for _, ix := range f.set.all() {
 		if ix.Rewind == nil || ix.failed() {
 			return
-		} else if readTo = max(readTo, ix.Seen.Position); earliest == nil || ix.Rewind.Position < earliest.Position {
+		} else if earliest == nil || ix.Rewind.Position < earliest.Position {
 			earliest = ix.Rewind
 		}
 	}
 	if _, err := f.set.eng.Log().From(earliest.Position + 1).Next(); err == nil {
-		f.reached, f.carried.readTo = earliest.Position, readTo
-		f.carried.clock, f.carried.settleAt = earliest.Clock, earliest.Position
+		f.reached, f.carried.clock, f.carried.settleAt = earliest.Position, earliest.Clock, earliest.Position
+		for _, ix := range f.set.all() {
+			f.carried.ahead.resume(&ix.checkpoint)
+		}
 	}
 }

@@ -54,6 +54,49 @@ func TestCarriedRowsLeaveEveryIndexAsItsDocumentsAre(t *testing.T) {
 	})
 }
 
+// A depot that only listens is saved with a backlog again and again, and its power is cut. It is not hastened, so it rewinds.
+func TestIndexesThatWereSavedBehindTheirRowsGoOnAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	var carried, lookups atomic.Uint64
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			h := termsHistory{keys: 6 << (seed % 2 * 2), carried: &carried, lookups: &lookups}
+			h.history = history{t: t, random: rand.New(rand.NewPCG(seed, 2)), contexts: map[string][]causal.Context{}}
+			h.depots = []*depot{newDepot(t, 1).hasten(1024), newDepot(t, 2).hasten(1024)}
+			for _, declaration := range indextest.Declarations {
+				h.do(h.depots[0], func(d *depot) { must(t, d.indexes.Declare(t.Context(), declaration)) })
+			}
+			listener := newDepot(t, 3)
+			for range 12 {
+				for range 3 {
+					h.writeAndTell(listener, 5)
+					time.Sleep(9 * time.Second)
+				}
+				listener.indexes.Paused(func() {
+					h.writeAndTell(listener, 40)
+					must(t, listener.indexes.SaveBehind(t.Context(), 1+h.random.Uint64N(30)))
+				})
+				listener = listener.crash()
+				h.compare(listener)
+				h.count(listener)
+			}
+		})
+	}
+	if t.Logf("%d edits carried their rows, and %d needed a read", carried.Load(), lookups.Load()); carried.Load() < lookups.Load()/20 {
+		t.Error("too few carried their rows to show anything")
+	}
+}
+
+// writeAndTell has the depots make some edits, of which a few are concurrent, and gives those to another.
+func (h *termsHistory) writeAndTell(listener *depot, edits int) {
+	for range edits {
+		if h.do(h.any(), h.write); h.random.IntN(4) > 0 {
+			h.exchange(h.depots)
+		}
+	}
+	h.deliver(listener, h.depots[0], len(h.made))
+}
+
 func (h *termsHistory) run(window int) {
 	for member := range causal.MemberID(4) {
 		level := format.At([]int{format.Current, format.Previous}[member/3])

@@ -254,24 +254,32 @@ func TestARestartFollowsTheEditsThatItHadNotSavedWithNoRead(t *testing.T) {
 	})
 }
 
-// The index saves a row that was read with an edit which it had yet to follow.
+// The index saves a row that was read with an edit which it had yet to follow. Only that row needs a read after the restart.
 func TestARestartDoesNotGiveARowAnEditThatItHasAlready(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const backlog = 5000 // more than one step of the follower's
 		d := newDepot(t, 1, replicatest.Roomy)
 		d.fill(10)
 		d.declare("by-digit", "/digit")
-		time.Sleep(20 * time.Second)
+		d.indexes.NeverAnnounce()
+		for range 2 { // so that the follower's window has settled, and there is a rewind
+			d.patch("0002", `{"digit":null}`)
+			time.Sleep(10 * time.Second)
+		}
 		d.indexes.Paused(func() {
-			d.indexes.NeverAnnounce()
 			d.patch("0001", `{"digit":{"$inc":1}}`)
 			d.announce()
-			for n := range 5000 { // more than one step of the follower's
-				d.patch("0002", fmt.Sprintf(`{"note":%d}`, n))
+			for n := range backlog {
+				d.patch(fmt.Sprint("new/", n), `{"digit":1}`)
 			}
 			d.patch("0001", `{"digit":{"$inc":1}}`)
 			d.indexes.FollowOneStep()
 			must(t, d.indexes.FlushNow(t.Context()))
 		})
-		d.crash().follow()
+		d = d.crash()
+		d.follow()
+		if followed := d.indexes.Edits(); followed.LookedUp != 1 || followed.Carried == 0 {
+			t.Errorf("the restart has followed %+v", followed)
+		}
 	})
 }

@@ -2,7 +2,6 @@ package index
 
 import (
 	"encoding/binary"
-	"hash/maphash"
 	"math/bits"
 	"slices"
 	"time"
@@ -223,9 +222,8 @@ func (w *window) agrees(hash uint32, r *reference, stated digest) bool {
 	return known && edits == stated
 }
 
-var keySeed = maphash.MakeSeed()
-
-func hashKey(key string) uint32 { return uint32(maphash.String(keySeed, key)) }
+// hashKey is the same after a restart, since checkpoints have its results. Keys that hash alike only cost reads.
+func hashKey(key string) uint32 { return uint32(xxhash.Sum64String(key)) }
 
 func (w *window) bucket(hash uint32) *uint32 { return &w.buckets[hash&uint32(len(w.buckets)-1)] }
 
