@@ -70,7 +70,7 @@ So the target now stands or falls by the work that cannot wait. That machine ran
 
 **Among [600 members](where-the-time-goes-with-packed-links.md)** none fell behind without bound, and counting took under 1% in twelve profiles. The links had changed too.
 But 281 still said `index_behind` 50 s after a surge. Three profiles from then show two causes. The index had only 6 to 16% of the member's time, since it leaves 15% of the core idle.
-And reading documents took 40 to 65% of that, against 10 to 25% in the main job. We have not found why more edits need a read then, and that is the next thing to look at.
+And reading documents took 40 to 65% of that, against 10 to 25% in the main job. [The window of edits was too short](rows-through-a-surge.md).
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # Let an edit carry its rows, and check in memory that they hold
 
-2027-01-10. In force.
+2027-01-10. In force. The window has since grown, and [hot keys carry their rows too](rows-through-a-surge.md).
 
 **The problem.** Among 600 real members, following the log for one index took 6.2 µs of an edit's 26, though only a sixth of the edits change that index.
 Each patch was decoded to see whether it named the field, and each one that did had [its row](indexes.md) read. With a store six times the memory on a disk of 2,000 reads a second,

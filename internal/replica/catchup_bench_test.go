@@ -42,6 +42,7 @@ var (
 	catchUpMemory    = flag.Int64("memory", 1024, "MiB, in BenchmarkCatchUp")
 	catchUpDisorder  = flag.Int("disorder", 50_000, "the edits by which the slowest link trails, in BenchmarkCatchUp")
 	catchUpKill      = flag.Bool("kill", false, "whether BenchmarkCatchUp stops without a flush, and times the start")
+	catchUpIdle      = flag.Duration("idle", 0, "before BenchmarkCatchUp's edits. With 27s its index is saved in the midst of them")
 	catchUpInputs    = flag.String("inputs", "", "a folder that keeps BenchmarkCatchUp's store and edits between runs")
 	catchUpProfile   = flag.String("timed-profile", "", "a file for the profile of BenchmarkCatchUp's timed part")
 	startProfile     = flag.String("start-profile", "", "a file for that of its start")
@@ -221,7 +222,7 @@ func BenchmarkCatchUp(b *testing.B) {
 			shares.Review(machine.Idle(), time.Second)
 		}
 	}()
-	if *catchUpProfile != "" {
+	if time.Sleep(*catchUpIdle); *catchUpProfile != "" {
 		defer profileTo(b, *catchUpProfile)()
 	}
 
