@@ -49,14 +49,14 @@ type Conflicts struct {
 	view     *declared.View[*required.Fields]
 	count    atomic.Int64
 	counted  atomic.Bool
+	required atomic.Pointer[required.Fields] // as of the last look at the suspects. A state delta reads it too
 
 	mu sync.Mutex // is taken after the write lock
 	conflictState
 
 	// These are the goroutine's own.
-	required *required.Fields // as of the last look at the suspects
-	task     budget.Task
-	rested   time.Duration // by the task, in all
+	task   budget.Task
+	rested time.Duration // by the task, in all
 }
 
 type conflictState struct {
@@ -96,7 +96,7 @@ type sweep struct {
 func New(eng *engine.Engine, db *kv.DB, declarations *declared.Store) *Conflicts {
 	c := &Conflicts{eng: eng, db: db, task: budget.Task{Budget: eng.Options().Budget, Priority: budget.Scrubbing}}
 	c.declared, c.view = declarations, required.NewView()
-	c.required = c.view.Of(declared.None)
+	c.required.Store(c.view.Of(declared.None))
 	c.suspects.init(eng.Options().Memory)
 	c.exactAt = time.Now()
 	c.load()
@@ -320,11 +320,12 @@ func (c *Conflicts) followSchemas() error {
 	if err != nil && !errors.Is(err, engine.ErrDamaged) { // a sweep will follow the repair
 		return err
 	}
-	if c.required = c.view.Of(now); c.required.Digest() == c.requiredDigest {
+	fields := c.view.Of(now)
+	if c.required.Store(fields); fields.Digest() == c.requiredDigest {
 		return nil
 	}
 	return c.locked(func(b engine.Tables) {
-		c.requiredDigest = c.required.Digest()
+		c.requiredDigest = fields.Digest()
 		c.oweSweeps(b, true)
 	})
 }
@@ -381,7 +382,7 @@ func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err e
 			values, copied = values+1, v.CopyOf()
 		}
 	}
-	names := c.required.Of(key)
+	names := c.required.Load().Of(key)
 	err, has = versions.Err(), values > 1 && !roster.Reserved(key)
 	if has && document.IsKey(key) || err == nil && values > 0 && len(names) > 0 {
 		has = false
@@ -472,7 +473,7 @@ func (c *Conflicts) search(from string, wanted func(*causal.Record) bool) (keys 
 		record := records.Peek()
 		var narrow bool
 		whole, narrow = record.Narrow()
-		listable := len(whole.Versions)+len(whole.Sums) > 1 || c.required.Digest() != "" && len(c.required.Of(records.Key())) > 0
+		listable := len(whole.Versions)+len(whole.Sums) > 1 || c.required.Load().Digest() != "" && len(c.required.Load().Of(records.Key())) > 0
 		suspect := !narrow || listable && wanted(&whole)
 		if suspect {
 			var has bool
