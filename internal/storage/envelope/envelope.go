@@ -97,11 +97,12 @@ type opened struct {
 	payload    []byte
 }
 
-func open(stored []byte) (opened, error) {
-	o := opened{tag: tagEscaped, length: len(stored), payload: stored}
+// open fills in o, which is zero, and stays so after an error. Every edit is opened, and returning a copy cost more than reading it.
+func (o *opened) open(stored []byte) error {
+	o.tag, o.length, o.payload = tagEscaped, len(stored), stored
+	r := codec.NewReader(stored)
 	if len(stored) > 0 && stored[0] >= tagMin {
-		r := codec.NewReader(stored[1:])
-		switch o.tag = stored[0]; o.tag {
+		switch o.tag = r.Take(1)[0]; o.tag {
 		case tagEscaped:
 			o.length--
 		case tagCoded:
@@ -112,32 +113,34 @@ func open(stored []byte) (opened, error) {
 		default:
 			r.Fail()
 		}
-		if o.payload = r.Rest(); r.Failed() {
-			return opened{}, codec.ErrMalformed
-		}
+		o.payload = r.Rest()
 	}
-	if o.length > BytesMax || len(o.payload) > o.length {
-		return opened{}, codec.ErrMalformed
+	if r.Failed() || o.length > BytesMax || len(o.payload) > o.length {
+		*o = opened{}
+		return codec.ErrMalformed
 	}
-	return o, nil
+	return nil
 }
 
 // Length returns the length that an envelope declares for its value, without decoding it.
 func Length(stored []byte) (int, error) {
-	o, err := open(stored)
+	var o opened
+	err := o.open(stored)
 	return o.length, err
 }
 
 // DictionaryOf returns the ID of the dictionary that an envelope needs, if it needs one.
 func DictionaryOf(stored []byte) (_ ID, needed bool) {
-	o, _ := open(stored)
+	var o opened
+	_ = o.open(stored) // a malformed one needs none
 	return o.dictionary, o.tag == tagCoded
 }
 
 // Ready reports whether an envelope's header is sound, and the codec has any dictionary that it names.
 // Then every codec that is ready for it decodes it alike.
 func (c *Codec) Ready(stored []byte) bool {
-	o, err := open(stored)
+	var o opened
+	err := o.open(stored)
 	if err == nil && o.tag == tagCoded {
 		_, err = c.find(o.dictionary)
 	}
@@ -146,7 +149,8 @@ func (c *Codec) Ready(stored []byte) bool {
 
 // Decode returns the value in an envelope. It may share the envelope's memory.
 func (c *Codec) Decode(stored []byte) (value []byte, err error) {
-	o, err := open(stored)
+	var o opened
+	err = o.open(stored)
 	switch value = o.payload; o.tag {
 	case tagCoded:
 		var d *Dictionary

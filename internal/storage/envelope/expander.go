@@ -24,7 +24,8 @@ func (c *Codec) NewExpander() *Expander { return &Expander{codec: c} }
 
 // Add gives the next Expand an envelope to replace.
 func (x *Expander) Add(stored *[]byte) {
-	o, err := open(*stored)
+	var o opened
+	err := o.open(*stored)
 	if err != nil || o.tag != tagCoded || x.bytes+o.length > expandedBytesMax {
 		return
 	}
