@@ -117,6 +117,8 @@ func (p *parking) park(a *arrival, readiness causal.Readiness, awaited causal.Do
 		*p.numbers.At(origin), q = int32(len(p.queues)), &p.queues[len(p.queues)-1]
 	}
 	q.batches, q.last, p.bytes = append(q.batches, a.form), a.Last().Counter, p.bytes+size
+	const ahead = 2 // places. Unlocking waits for every store, and so would for the next batch's cache miss
+	prefetch.All(q.batches[len(q.batches):min(len(q.batches)+ahead, cap(q.batches))])
 	return true
 }
 
