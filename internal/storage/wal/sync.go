@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"depotledger.example/depot/internal/causal"
@@ -131,10 +132,16 @@ func (l *Log) writeAndGather() error {
 func (l *Log) write() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	joined := joinedEntries.Get().(*[]Entry)
+	defer func() {
+		clear(*joined)
+		*joined = (*joined)[:0]
+		joinedEntries.Put(joined)
+	}()
 
 	l.mu.Lock()
 	head, bytes, sync, err := l.head, l.unwritten, l.syncWanted > l.synced, l.err
-	entries, unsynced := l.tail.allFrom(l.written+1), l.synced+1
+	entries, unsynced := l.tail.allFrom(l.written+1, joined), l.synced+1
 	if sync {
 		l.syncing, l.syncBegan = head, time.Now()
 		l.thisSync, l.nextSync = l.nextSync, l.thisSync
@@ -181,6 +188,9 @@ func (l *Log) write() error {
 	l.progressed.Send()
 	return nil
 }
+
+// joinedEntries has room for those of one write, so that each need not leave a copy of them as garbage.
+var joinedEntries = sync.Pool{New: func() any { return new([]Entry) }}
 
 func isBinding(e Entry) bool { return e.Binding }
 
@@ -257,7 +267,7 @@ func (l *Log) LeaveOutUnsynced(c causal.Clock) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var firstUnwritten causal.Table[uint64]
-	noteFirst(&firstUnwritten, l.tail.allFrom(l.written+1))
+	noteFirst(&firstUnwritten, l.tail.allFrom(l.written+1, new([]Entry)))
 	leaveOut(c, l.firstUnsynced)
 	leaveOut(c, firstUnwritten)
 }

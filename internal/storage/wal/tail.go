@@ -79,8 +79,8 @@ func (t *tail) chunkFrom(position uint64) chunk {
 
 func (t *tail) from(position uint64) []Entry { return t.chunkFrom(position).entries }
 
-// allFrom is from, with every later entry.
-func (t *tail) allFrom(position uint64) []Entry {
+// allFrom is from, with every later entry. If those lie in several chunks it appends them to joined, which is empty.
+func (t *tail) allFrom(position uint64, joined *[]Entry) []Entry {
 	parts := make([][]Entry, 0, 16)
 	for part := t.from(position); len(part) > 0; part = t.from(position) {
 		parts, position = append(parts, part), position+uint64(len(part))
@@ -88,7 +88,10 @@ func (t *tail) allFrom(position uint64) []Entry {
 	if len(parts) == 1 {
 		return parts[0]
 	}
-	return slices.Concat(parts...)
+	for _, part := range parts {
+		*joined = append(*joined, part...)
+	}
+	return *joined
 }
 
 // locate returns the position of the entry that has a dot. It searches back from one position to about another.

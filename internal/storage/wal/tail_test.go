@@ -43,7 +43,7 @@ func TestATailInChunksHoldsWhatOneSliceWould(t *testing.T) {
 					t.Fatalf("it holds %v, want %v", positions(backward), positions(want))
 				}
 				for i, e := range want {
-					if later := positions(got.allFrom(e.Position)); !slices.Equal(later, positions(want[i:])) {
+					if later := positions(got.allFrom(e.Position, new([]Entry))); !slices.Equal(later, positions(want[i:])) {
 						t.Fatalf("from %d it gives %v", e.Position, later)
 					}
 				}
@@ -63,7 +63,7 @@ func TestALargeTailDropsWholeChunksButNoUnwrittenEntry(t *testing.T) {
 		t.Errorf("with %d written, it begins at %d", written, got.first())
 	}
 	got.shrink(wholeChunksFrom, entries)
-	held := int64(len(got.allFrom(got.first()))) * e.memory()
+	held := int64(len(got.allFrom(got.first(), new([]Entry)))) * e.memory()
 	if held != got.bytes || held > wholeChunksFrom || held < wholeChunksFrom-2*tailChunkBytes {
 		t.Errorf("it holds %d bytes, and counts %d", held, got.bytes)
 	}
