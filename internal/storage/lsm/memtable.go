@@ -17,8 +17,8 @@ const (
 	// warmAhead is about how many cache misses a processor can wait for at once.
 	warmAhead = 32
 	// A record's length is not known until its start has come, so it is taken to be that of a usual key and entry.
-	usualRecordBytes = 112
-	slotsMin         = 64
+	usualRecordBytes, usualKeyBytes = 112, 40
+	slotsMin                        = 64
 )
 
 // A memtable holds the entries that have been applied since the last freeze.
@@ -93,7 +93,17 @@ func (m *memtable) slot(key []byte, hash uint64) *uint64 {
 	}
 }
 
-// addAll first fetches the slots of several entries, so that their cache misses overlap.
+// prefetchRecord fetches the record of the first key with a hash, if there is one.
+func (m *memtable) prefetchRecord(hash uint64) {
+	for i := m.home(hash); i < len(m.slots) && m.slots[i] != 0; i++ {
+		if m.slots[i]>>32 == hash {
+			m.arena.prefetch(place(m.slots[i]), usualKeyBytes)
+			return
+		}
+	}
+}
+
+// addAll first fetches the slots and the records of several entries, so that their cache misses overlap.
 func (m *memtable) addAll(entries []sstable.Entry) {
 	var hashes [warmAhead]uint64
 	for some := range slices.Chunk(entries, warmAhead) {
@@ -102,6 +112,9 @@ func (m *memtable) addAll(entries []sstable.Entry) {
 			prefetch.Of(&m.slots[m.home(hashes[i])])
 		}
 		m.arena.prefetchRoom(len(some) * usualRecordBytes)
+		for _, hash := range hashes[:len(some)] {
+			m.prefetchRecord(hash)
+		}
 		for i := range some {
 			m.add(&some[i], hashes[i])
 		}
