@@ -8,6 +8,8 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
+	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // carried is the follower's state for the edits that carry their rows, and so need no read.
@@ -44,6 +46,13 @@ func (f *follower) settle() {
 			*c.seen.At(origin) = max(*c.seen.At(origin), counter)
 		}
 		c.clock = nil
+	}
+}
+
+// prefetch fetches the window's buckets for the first edits of some batches, so that their cache misses overlap.
+func (c *carried) prefetch(batches []kv.RunBatch) {
+	for i := 0; i < len(batches) && len(c.window.buckets) > 0; i++ {
+		prefetch.Of(c.window.bucket(hashKey(batches[i].Edits[0].Key)))
 	}
 }
 

@@ -163,6 +163,7 @@ func (f *follower) followRun(now *kv.Moment, indexes []*index) (events, edits in
 	f.run.ExpandEdits(func(e *causal.Edit) bool { // the few whose terms prove to be of no use are decoded one by one
 		return len(e.Terms) == 0 && slices.ContainsFunc(indexes, func(ix *index) bool { return ix.follows(e.Key) })
 	})
+	f.carried.prefetch(f.run.Batches)
 	for n := range f.run.Batches {
 		b := &f.run.Batches[n]
 		f.passSkipped(f.pending[b.Event].Position)
