@@ -23,6 +23,10 @@ type Document struct {
 	Partial bool `json:"partial,omitempty"`
 	// Missing has the paths of the fields that its schemas require and that it lacks, as after a delete that met a patch.
 	Missing []string `json:"missing,omitempty"`
+	// Sealed says that it has been signed, and that its field _seal is the hash of what was. Amended says that an edit
+	// which the signer had not seen has changed it since. See [Client.Seals].
+	Sealed  bool `json:"sealed,omitempty"`
+	Amended bool `json:"amended,omitempty"`
 	// ETag is for [IfMatch] or [Op.IfMatch]. A missing or partial document has none.
 	ETag string `json:"etag,omitempty"`
 	// Increments names those that the document has had, if a scan asked for that. It is for [Keys.Increments].

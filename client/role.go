@@ -15,7 +15,7 @@ type Role struct {
 // A Grant gives rights to the keys that have a prefix.
 type Grant struct {
 	Prefix string   `json:"prefix"` // {name} stands for the token's claim of that name
-	Rights []string `json:"rights"` // of "read", "edit", "write" and "admin"
+	Rights []string `json:"rights"` // of "read", "create", "edit", "write", "seal", "amend" and "admin"
 }
 
 // PutRole declares a role at every replica, in place of every version that this one has. It needs admin rights, as do all calls about roles.

@@ -32,6 +32,7 @@ func TestATabletInABrowser(t *testing.T) {
 		{"moved", movesToAnotherParent}, {"answers", survivesLostAnswers}, {"fill", resumesAComparison}, {"prefixes", changesPrefixes},
 		{"tokens", outlivesItsToken}, {"evicted", refillsAfterEviction}, {"full", survivesAFullDisk}, {"lost", outlivesItsHomesDisk},
 		{"unseen", replacesOnlyWhatItHasSeen}, {"guess", correctsAWrongGuess}, {"ancestors", hidesWhatLostWritesHadReplaced},
+		{"seals", honoursSeals},
 	} {
 		t.Run(story.name, func(t *testing.T) { story.tell(newYard(t, s, story.name)) })
 	}

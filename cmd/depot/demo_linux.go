@@ -59,6 +59,7 @@ func (c *demoCmd) welcome(t *terminal.Terminal, d *demo.Demo, binary string) err
 	line(`  depot patch %s '{"brake_pads":"new","inspections":{"$inc":1}}'`, demo.SampleKey)
 	line("  depot get %s --url %s   # saved at %s, read at %s", demo.SampleKey, there.URL, here.Name, there.Name)
 	line("  depot history %s", demo.SampleKey)
+	line("  depot seals %s   # and try depot seal %s", demo.SealedKey, demo.OpenKey)
 	line("  depot query --prefix wagon/ --group /status")
 	line("  depot file get %s wheel.png", demo.SampleFileKey)
 	line("  depot conflicts")

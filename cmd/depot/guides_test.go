@@ -72,6 +72,12 @@ func TestTheFileGuidesExamplesDoWhatItSays(t *testing.T) {
 	}
 }
 
+func TestTheSealGuidesExamplesDoWhatItSays(t *testing.T) {
+	t.Parallel()
+	followAtTheReadmesMember(t, "docs/seals.md", append(shownAnswers(t, "docs/seals.md"),
+		`it is sealed\n`, `: no longer in force\n(.*\n){5}sealed at york .*: in force\n`)...)
+}
+
 func TestTheCommandGuidesExamplesPrintWhatItShows(t *testing.T) {
 	t.Parallel()
 	followAtTheReadmesMember(t, "docs/cli.md", shownAnswers(t, "docs/cli.md")...)

@@ -22,10 +22,13 @@ type roleCmd struct {
 }
 
 type roleSetCmd struct {
-	Name  string   `arg:"" help:"Letters, digits, dots, dashes and underscores."`
-	Read  []string `sep:"none" placeholder:"PREFIX" help:"It may read the keys that start with this. '' is every key."`
-	Edit  []string `sep:"none" placeholder:"PREFIX" help:"It may write those keys, but not delete them."`
-	Write []string `sep:"none" placeholder:"PREFIX" help:"It may write and delete those keys."`
+	Name   string   `arg:"" help:"Letters, digits, dots, dashes and underscores."`
+	Read   []string `sep:"none" placeholder:"PREFIX" help:"It may read the keys that start with this. '' is every key."`
+	Edit   []string `sep:"none" placeholder:"PREFIX" help:"It may write those keys, but not delete them."`
+	Write  []string `sep:"none" placeholder:"PREFIX" help:"It may write and delete those keys."`
+	Create []string `sep:"none" placeholder:"PREFIX" help:"It may write those keys only while they have no value."`
+	Seal   []string `sep:"none" placeholder:"PREFIX" help:"It may seal those documents."`
+	Amend  []string `sep:"none" placeholder:"PREFIX" help:"Its other rights hold for those documents even once they are sealed."`
 	// Admin is off since it grants everything. Give it to the role of those who run the cluster.
 	Admin bool `help:"It may do everything."`
 	target.Remote
@@ -39,7 +42,7 @@ func (*roleSetCmd) Help() string {
 
 func (c *roleSetCmd) Validate() error {
 	if len(c.grants()) == 0 {
-		return errors.New("give at least one of --read, --edit, --write and --admin")
+		return errors.New("give at least one of --read, --create, --edit, --write, --seal, --amend and --admin")
 	}
 	return nil
 }
@@ -56,8 +59,11 @@ func (c *roleSetCmd) grants() (grants []client.Grant) {
 		}
 	}
 	add("read", c.Read...)
+	add("create", c.Create...)
 	add("edit", c.Edit...)
-	if add("write", c.Write...); c.Admin {
+	add("write", c.Write...)
+	add("seal", c.Seal...)
+	if add("amend", c.Amend...); c.Admin {
 		add("admin", "")
 	}
 	return grants

@@ -34,6 +34,8 @@ type commands struct {
 	Index     records.IndexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
 	Schema    records.SchemaCmd    `cmd:"" group:"Records" help:"Set, list and delete the schemas of documents."`
 	File      filecmd.FileCmd      `cmd:"" group:"Records" help:"Save, download, list and back up files."`
+	Seal      records.SealCmd      `cmd:"" group:"Records" help:"Sign a document, so that it stays as it is."`
+	Seals     records.SealsCmd     `cmd:"" group:"Records" help:"Show what was signed, and any amendment."`
 	Watch     records.WatchCmd     `cmd:"" group:"Records" help:"Print changes as they arrive."`
 	Changes   records.ChangesCmd   `cmd:"" group:"Records" help:"Print every edit, with who made it."`
 	History   records.HistoryCmd   `cmd:"" group:"Records" help:"Print a record's past edits, and what each changed."`

@@ -26,7 +26,7 @@ type tokenCmd struct {
 
 type tokenCreateCmd struct {
 	Name     string        `help:"Who holds it. This is shown as the author of its writes."`
-	Rights   []token.Right `enum:"read,edit,write,admin" help:"Any of ${enum}. With no --role, the default is read."`
+	Rights   []token.Right `enum:"read,create,edit,write,seal,amend,admin" help:"Any of ${enum}. With no --role, the default is read."`
 	Prefix   []string      `sep:"none" help:"Its --rights hold only for keys that start with this. May be repeated."`
 	Role     []string      `placeholder:"NAME" help:"It has this role's grants too. May be repeated."`
 	Claim    []string      `sep:"none" placeholder:"NAME=VALUE" help:"Fills {NAME} in its roles' prefixes. May be repeated."`

@@ -21,7 +21,7 @@ type verifyCmd struct {
 }
 
 func (*verifyCmd) Help() string {
-	return display.Help("Compares every key, dot, value, document and file's record of two replicas by their hashes, and names the keys that differ. "+
+	return display.Help("Compares every key, dot, value, document, seal and file's record of two replicas by their hashes, and names the keys that differ. "+
 		"Exits with 9 if the two are still exchanging edits, and with 8 if they have had the same edits and "+
 		"differ all the same, which means damage.",
 		"depot verify https://d002.example:7400",
@@ -76,6 +76,8 @@ func printComparison(t *terminal.Terminal, result compare.Result) error {
 			continue
 		} else if d.File {
 			d.Key += " (a file)"
+		} else if d.Seals {
+			d.Key += " (its seals)"
 		}
 		fmt.Fprintf(table, "%s\t[%s]\t[%s]\n", d.Key, display.Some(d.Here), display.Some(d.There))
 	}

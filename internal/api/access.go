@@ -38,7 +38,9 @@ func (c *call) checkRight() error {
 func outside(access *role.Access, right token.Right) error {
 	const shownMax = 8
 	keys := access.Keys(right)
-	verb := map[token.Right]string{token.Read: "read", token.Edit: "write", token.Write: "delete"}[right]
+	verb := map[token.Right]string{
+		token.Read: "read", token.Create: "write", token.Edit: "write", token.Write: "delete", token.Seal: "seal", token.Amend: "amend",
+	}[right]
 	switch {
 	case len(keys) > shownMax:
 		return forbidden.with("to %s, the token is limited to keys that start with one of %q, or of %d more", verb, keys[:shownMax], len(keys)-shownMax)
@@ -48,7 +50,9 @@ func outside(access *role.Access, right token.Right) error {
 		return forbidden.with("to %s, the token is limited to keys that start with %q", verb, keys[0])
 	case right == token.Write && access.Allows(token.Edit):
 		return forbidden.with("the token lacks the write right, and edit does not allow deletes")
-	case right == token.Edit:
+	case right == token.Edit && access.Allows(token.Create):
+		return forbidden.with("the token lacks the edit right, and create does not allow changes")
+	case right == token.Edit || right == token.Create:
 		return forbidden.with("the token lacks the write right, and the edit right")
 	}
 	return forbidden.with("the token lacks the %s right", right)
@@ -66,8 +70,8 @@ func (c *call) checkKey(key string, right token.Right) error {
 	return nil
 }
 
-// rightToWrite returns the right that a put, a patch or a delete needs.
-func rightToWrite(deletes bool) token.Right {
+// rightToChange returns the right that a put, a patch or a delete needs, unless it only creates its key.
+func rightToChange(deletes bool) token.Right {
 	if deletes {
 		return token.Write
 	}

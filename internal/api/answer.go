@@ -18,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/replica"
+	"depotledger.example/depot/internal/seal"
 )
 
 // Header values are shared between answers, and never changed.
@@ -144,6 +145,10 @@ func (a *answer) result(key string, r replica.Result) {
 
 // item writes no more siblings than most, unless that is zero. The context must have seen no others.
 func (a *answer) item(it replica.Item, most int) {
+	if seal.IsKey(it.Key) {
+		a.seals(it, nil)
+		return
+	}
 	if a.raw(`{"key":`).quote(clientKey(it.Key)); !a.noContexts {
 		a.raw(",").context(it.Key, it.Context)
 	}

@@ -35,10 +35,12 @@ func (c *call) digest() error {
 	q := c.query()
 	d := digest{until: q.key("until"), limit: q.limit(digestLimitDefault, digestLimitMax), pace: &c.pace, hash: sha256.New()}
 	page := replica.Page{Next: q.key("after")}
-	if c.space = q.space(); q.flag("files") && c.space == documents {
-		q.fail(badRequest.with("ask for docs or for files, not both"))
-	} else if q.flag("files") {
-		c.space = fileRecords
+	for name, asked := range map[string]space{"docs": documents, "files": fileRecords, "seals": seals} {
+		if q.flag(name) && c.space != values {
+			q.fail(badRequest.with("ask for only one of docs, files and seals"))
+		} else if q.flag(name) {
+			c.space = asked
+		}
 	}
 	prefix, within, outside := c.narrow("")
 	at, err := c.session()

@@ -6,7 +6,7 @@ import (
 	"depotledger.example/depot/internal/system/required"
 )
 
-// A space is what a client's key is stored under: nothing for a value, and a prefix for a document or a file.
+// A space is what a client's key is stored under: nothing for a value, and a prefix for a document, a file or a seal.
 type space string
 
 const (
@@ -67,7 +67,7 @@ func (a *answer) document(v document.View) {
 			a.raw("}")
 		})
 	}
-	if v.Partial {
+	if a.sealed(v); v.Partial {
 		a.raw(`,"partial":true`)
 	}
 }

@@ -27,16 +27,16 @@ func fileRoutes() []route {
 	return []route{
 		{method: "GET", path: filePath, space: fileRecords, right: token.Read, handle: (*call).getFile,
 			query: terms{"id", "meta"}, headers: downloadTerms},
-		{method: "PUT", path: filePath, space: fileRecords, right: token.Edit, handle: put, headers: writeTerms},
+		{method: "PUT", path: filePath, space: fileRecords, right: token.Create, handle: put, headers: writeTerms},
 		{method: "DELETE", path: filePath, space: fileRecords, right: token.Write, name: "delete_file", handle: remove,
 			headers: writeTerms},
 		{method: "GET", path: "/v1/files", space: fileRecords, right: token.Read, name: "scan_files",
 			handle: paged((*call).scan), query: scanTerms},
 
-		{method: "GET", path: uploadPath, right: token.Edit, handle: (*call).getUpload},
-		{method: "PUT", path: uploadPath, right: token.Edit, handle: (*call).putUpload, query: terms{"for"},
+		{method: "GET", path: uploadPath, right: token.Create, handle: (*call).getUpload},
+		{method: "PUT", path: uploadPath, right: token.Create, handle: (*call).putUpload, query: terms{"for"},
 			headers: terms{contentRangeHeader}},
-		{method: "DELETE", path: uploadPath, right: token.Edit, handle: (*call).deleteUpload},
+		{method: "DELETE", path: uploadPath, right: token.Create, handle: (*call).deleteUpload},
 
 		{method: "GET", path: "/v1/held-files", right: token.Admin, handle: admin(adminCall.listHeld),
 			query: terms{"state", "prefix", "after", "limit"}},

@@ -45,6 +45,8 @@ func documentedPath(path string) string {
 		return docPath + "{key}"
 	case strings.HasPrefix(path, filePath):
 		return filePath + "{key}"
+	case strings.HasPrefix(path, sealPath):
+		return sealPath + "{key}"
 	case strings.HasPrefix(path, heldPath):
 		return heldPath + "{key}"
 	case strings.HasPrefix(path, uploadPath):

@@ -28,6 +28,7 @@ import (
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
 	"depotledger.example/depot/internal/schema"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/system/declared"
 	"depotledger.example/depot/internal/view/index"
@@ -58,6 +59,7 @@ const (
 	uploadMismatch      code = "upload_mismatch"
 	badRange            code = "bad_range"
 	fileUnavailable     code = "file_unavailable"
+	sealed              code = "sealed"
 	sessionLost         code = "session_lost"
 	upgradeRequired     code = "upgrade_required"
 	positionGone        code = "position_gone"
@@ -102,7 +104,8 @@ var problems = []struct {
 	{notArchived, 404, []error{history.ErrNotArchived}},
 	{methodNotAllowed, 405, nil},
 	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany,
-		files.ErrLive}},
+		files.ErrLive, seal.ErrUnsealable}},
+	{sealed, 409, []error{document.ErrSealed}},
 	{noKeepers, 409, []error{files.ErrNoKeepers}},
 	{uploadMismatch, 409, []error{shelf.ErrMisfit, shelf.ErrOtherBytes}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},

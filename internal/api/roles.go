@@ -12,7 +12,7 @@ const roleBytesMax = 64 << 10
 
 var roleDeclarations = declarable{kind: declared.Roles, bytesMax: roleBytesMax, check: checkRole, settle: settleRole}
 
-func checkRole(_ *call, body []byte) ([]byte, error) {
+func checkRole(c *call, body []byte) ([]byte, error) {
 	var given struct {
 		Grants []struct {
 			Prefix *string       `json:"prefix"` // a forgotten one must not grant every key
@@ -33,6 +33,10 @@ func checkRole(_ *call, body []byte) ([]byte, error) {
 	}
 	if err := r.Check(); err != nil {
 		return nil, badRequest.with("%v", err)
+	} else if r.NeedsLevel4() {
+		if err := c.node.Replica().Format().Require("a role with the right create, seal or amend"); err != nil {
+			return nil, err
+		}
 	}
 	return json.Marshal(r)
 }

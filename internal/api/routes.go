@@ -44,7 +44,7 @@ const (
 )
 
 // keyedPaths are followed by a key.
-var keyedPaths = []string{keyPath, docPath, filePath, heldPath}
+var keyedPaths = []string{keyPath, docPath, filePath, heldPath, sealPath}
 
 var writeTerms = terms{contextHeader, copiesHeader, ifMatchHeader, ifNoneMatchHeader}
 
@@ -53,17 +53,18 @@ var scanTerms = terms{"prefix", "after", "until", "limit", "conflicts", "context
 var routes = slices.Concat([]route{
 	{method: "GET", path: keyPath, right: token.Read, name: "get", handle: (*call).get,
 		query: terms{"limit", atParameter}},
-	{method: "PUT", path: keyPath, right: token.Edit, name: "put", handle: writing(writeCall.put), headers: writeTerms},
+	{method: "PUT", path: keyPath, right: token.Create, name: "put", handle: writing(writeCall.put), headers: writeTerms},
 	{method: "DELETE", path: keyPath, right: token.Write, name: "delete", handle: writing(writeCall.delete), headers: writeTerms},
 	{method: "GET", path: docPath, space: documents, right: token.Read, name: "get_doc", handle: (*call).get,
 		query: terms{"sources", atParameter}},
-	{method: "PATCH", path: docPath, space: documents, right: token.Edit, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
-	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: writing(writeCall.delete), headers: writeTerms},
+	{method: "PATCH", path: docPath, space: documents, right: token.Create, name: "patch", handle: writing(writeCall.patch), headers: writeTerms},
+	{method: "DELETE", path: docPath, space: documents, right: token.Write, name: "delete_doc", handle: writing(writeCall.delete), headers: writeTerms,
+		query: terms{amendParameter}},
 	{method: "GET", path: "/v1/docs", space: documents, right: token.Read, name: "scan_docs", handle: paged((*call).scan), query: append(terms{"increments"}, scanTerms...)},
 	{method: "POST", path: readPath, right: token.Read, name: "read", handle: paged((*call).getMany)},
-	{method: "POST", path: "/v1/batch", right: token.Edit, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
+	{method: "POST", path: "/v1/batch", right: token.Create, name: "batch", handle: writing(writeCall.batch), headers: terms{copiesHeader}},
 	{method: "GET", path: "/v1/kv", right: token.Read, name: "scan", handle: paged((*call).scan), query: scanTerms},
-	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs", "files"}},
+	{method: "GET", path: "/v1/digest", right: token.Read, name: "digest", handle: (*call).digest, query: terms{"after", "until", "limit", "docs", "files", "seals"}},
 	{method: "GET", path: "/v1/watch", right: token.Read, handle: (*call).watch, query: terms{"prefix", "docs", "contexts"}},
 	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit", "wait", "include"}},
 	{method: "GET", path: historyPath, right: token.Read, name: "history", handle: paged((*call).history),
@@ -103,7 +104,7 @@ var routes = slices.Concat([]route{
 	{method: "GET", path: "/readyz", handle: (*call).readyz},
 	{method: "GET", path: "/metrics", handle: (*call).scrape},
 	{method: "GET", path: "/openapi.json", handle: (*call).openAPI},
-}, declarationRoutes(), fileRoutes())
+}, declarationRoutes(), fileRoutes(), sealRoutes())
 
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {

@@ -46,7 +46,7 @@ func (c writeCall) putFile() error {
 	} else if err := c.node.AdmitFile(c.deadlines.next(), c.subject); err != nil {
 		return err
 	}
-	body, err := c.streamBody(func() error { return c.checkKey(c.subject, token.Edit) })
+	body, err := c.streamBody(func() error { return c.checkKey(c.subject, token.Create) })
 	if err != nil {
 		return err
 	} else if file.draft, err = c.node.Files().Store.NewDraft(max(c.r.ContentLength, 0)); err != nil {

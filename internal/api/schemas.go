@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/schema"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/system/declared"
 )
 
@@ -151,7 +152,7 @@ func (c *call) findInvalid(docs candidates) ([]finding, error) {
 }
 
 func (c *call) validateOne(request *schema.Request, d candidate) error {
-	if err := c.checkKey(d.Key, token.Edit); err != nil && c.checkKey(d.Key, token.Read) != nil {
+	if err := c.checkKey(d.Key, token.Create); err != nil && c.checkKey(d.Key, token.Read) != nil {
 		return err
 	} else if d.Doc.Kind() != '{' {
 		return badRequest.with("doc must be an object")
@@ -161,6 +162,9 @@ func (c *call) validateOne(request *schema.Request, d candidate) error {
 		return nil
 	} else if len(d.Doc) > candidateBytesMax {
 		return tooLarge.with("a document may have at most %d bytes", document.BytesMax)
+	}
+	if seal.MayMark(d.Doc) { // which no schema need allow
+		d.Doc = seal.Content(d.Doc)
 	}
 	_, err := check.Validate(d.Doc, schema.DocumentWorkMax)
 	return err

@@ -65,7 +65,7 @@ func (c *call) putUpload() error {
 		return err
 	}
 	if key := c.parameters.Get("for"); c.parameters.Has("for") { // so that a refusal need not wait for the last byte
-		if err := cmp.Or(c.checkKey(key, token.Edit), c.node.AdmitFile(c.deadlines.next(), key)); err != nil {
+		if err := cmp.Or(c.checkKey(key, token.Create), c.node.AdmitFile(c.deadlines.next(), key)); err != nil {
 			return err
 		}
 	}

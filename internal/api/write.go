@@ -36,6 +36,9 @@ func (c writeCall) put() error {
 
 func (c writeCall) delete() error {
 	op, err := c.pathOp(true)
+	if err == nil {
+		op.Amends, err = c.amends()
+	}
 	if err != nil {
 		return err
 	}
@@ -52,7 +55,12 @@ func (c writeCall) pathOp(deletes bool) (replica.Op, error) {
 // newOp checks the parts that a put and a delete have in common.
 func (c writeCall) newOp(in space, key, context string, cond condition, deletes bool) (op replica.Op, err error) {
 	op = replica.Op{Key: in.stored(key), Delete: deletes, Blind: in == documents && context == ""}
-	if err := c.checkKey(key, rightToWrite(deletes)); err != nil {
+	err = c.checkKey(key, rightToChange(deletes))
+	onlyCreates := err != nil && !deletes
+	if onlyCreates {
+		err = c.checkKey(key, token.Create)
+	}
+	if err != nil {
 		return op, err
 	}
 	if in == fileRecords { // even a delete, since release 3.0 would show its key in the feed
@@ -62,6 +70,10 @@ func (c writeCall) newOp(in space, key, context string, cond condition, deletes 
 	}
 	if op.If, err = c.precondition(key, cond); err != nil {
 		return op, err
+	} else if onlyCreates && op.If != nil && op.If.Exists {
+		return op, outside(c.access, token.Edit)
+	} else if onlyCreates { // a context could replace a value that has yet to arrive here
+		op.If, op.Blind, context = &replica.Precondition{}, in == documents, ""
 	}
 	if context != "" {
 		op.Context, err = c.signer.OpenContext(op.Key, context)
@@ -121,11 +133,14 @@ func (c writeCall) write(ops []replica.Op) (results []replica.Result, status int
 
 // reauthorize passes a call whose token is still good, for the same keys.
 func (c writeCall) reauthorize() error {
-	edit, write := c.access.Keys(token.Edit), c.access.Keys(token.Write)
+	before := c.access
 	if err := c.authenticate(); err != nil {
 		return err
-	} else if !slices.Equal(edit, c.access.Keys(token.Edit)) || !slices.Equal(write, c.access.Keys(token.Write)) {
-		return errRolesChanged
+	}
+	for _, right := range []token.Right{token.Create, token.Edit, token.Write} {
+		if !slices.Equal(before.Keys(right), c.access.Keys(right)) {
+			return errRolesChanged
+		}
 	}
 	return nil
 }
@@ -164,13 +179,23 @@ func (c writeCall) confine(ops []replica.Op) error {
 	for i := range ops {
 		op, key := &ops[i], clientKey(ops[i].Key)
 		op.WriteOnly, op.EditOnly = !c.access.Keys(token.Read).Has(key), !c.access.Keys(token.Write).Has(key)
-		if right := rightToWrite(op.Delete); !c.access.Keys(right).Has(key) {
+		switch right := rightToChange(op.Delete); {
+		case op.Seals():
+			return c.confineSeal(op, key) // which answers for the seal that follows it
+		case !c.access.Keys(right).Has(key) && !(creates(op) && c.access.Keys(token.Create).Has(key)):
 			return outside(c.access, right)
-		} else if op.WriteOnly && op.If != nil && op.If.Tags != nil {
+		case op.WriteOnly && op.If != nil && op.If.Tags != nil:
 			return outside(c.access, token.Read)
+		case op.Amends && !c.access.Keys(token.Amend).Has(key):
+			return outside(c.access, token.Amend)
 		}
 	}
 	return nil
+}
+
+// creates reports whether an op is made only if its key has no value, and replaces nothing.
+func creates(op *replica.Op) bool {
+	return !op.Delete && op.If != nil && !op.If.Exists && op.Context.Empty()
 }
 
 // holdResults charges for the contexts of a write, which can be far larger than its body, and which a slow client would keep in memory.

@@ -39,6 +39,8 @@ type Context struct {
 	Epoch Epoch
 	// Ancestry is an encoded [Ancestry]. Only an edge's context has one, since Seen then names just the versions shown.
 	Ancestry string
+	// Sealed says that it has seen its document sealed. Package document gives that its meaning.
+	Sealed bool
 }
 
 // A Tally is what a context has seen of a document's counters. Package document gives it its meaning.
@@ -249,6 +251,7 @@ const (
 	contextEpoch
 	contextFirsts
 	contextAncestry
+	contextSealed // which only level 4 can set
 	contextFlagsEnd
 )
 
@@ -264,7 +267,8 @@ func (c Context) Append(b []byte) []byte {
 	tally := len(c.Counts)+len(c.Mixed)+len(c.Markers)+len(c.Summary) > 0
 	flags := flag(c.Mark.Counter > 0, contextMark) | flag(c.Horizon.Floor != 0, contextHorizon) |
 		flag(len(c.Except) > 0, contextExcept) | flag(len(c.Bans) > 0, contextBans) | flag(tally, contextTally) |
-		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts) | flag(c.Ancestry != "", contextAncestry)
+		flag(c.Epoch != Epoch{}, contextEpoch) | flag(len(c.Firsts) > 0, contextFirsts) | flag(c.Ancestry != "", contextAncestry) |
+		flag(c.Sealed, contextSealed)
 	b = codec.AppendUint(c.Seen.Append(codec.AppendUint(b, flags)), len(c.Needs))
 	for _, need := range c.Needs { // each is at or a little below the end of a range
 		i := c.Seen.lastRange(need.Origin)
@@ -308,7 +312,7 @@ func ParseContext(b []byte) (Context, error) {
 // ReadContext is ParseContext for one that is followed by more.
 func ReadContext(r *codec.Reader) (c Context) {
 	flags := r.Uint()
-	c.Seen = readDotSet(r)
+	c.Seen, c.Sealed = readDotSet(r), flags&contextSealed != 0
 	seenRange := func(r *codec.Reader) Range {
 		if i := r.Uint(); i < uint64(len(c.Seen)) {
 			return c.Seen[i]

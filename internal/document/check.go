@@ -21,16 +21,16 @@ func (d *draft) check(existed bool) error {
 	case d.doc.partial && onlyRemoves(d.fields): // only removals can make it small enough to judge
 		return nil
 	}
-	o := outcome{fields: d.fields, hidden: d.WriteOnly}
+	o := outcome{fields: d.fields, hidden: d.WriteOnly, sealing: d.Sealing != nil}
 	if d.WriteOnly && slices.ContainsFunc(d.fields, func(f field) bool { return f.kind == kindIncrement || f.isExtreme() }) {
-		worst := outcome{fields: d.fields, hidden: true, worst: true}
+		worst := outcome{fields: d.fields, hidden: true, worst: true, sealing: o.sealing}
 		if err := d.Check(worst.appendObject(nil, root)); err != nil {
 			return fmt.Errorf("%w (without the right to read, $inc counts as if it had no end, and $max or $min as if it won)", err)
 		}
 	}
 	if d.WriteOnly && slices.ContainsFunc(d.fields, func(f field) bool { return keepsIncrements(&f, d.doc.nodes[f.path]) }) {
 		for _, end := range []int64{-math.MaxInt64, math.MaxInt64} {
-			worst := outcome{fields: d.fields, hidden: true, worst: true, unseen: end}
+			worst := outcome{fields: d.fields, hidden: true, worst: true, unseen: end, sealing: o.sealing}
 			if err := d.Check(worst.appendObject(nil, root)); err != nil {
 				return fmt.Errorf("%w (without the right to read, increments that the context has not seen count as if they had no end)", err)
 			}
@@ -67,6 +67,8 @@ type outcome struct {
 	worst bool
 	// unseen, unless it is zero, stands for a value that the patch sets together with those increments.
 	unseen int64
+	// sealing leaves out the mark, which no schema need allow.
+	sealing bool
 }
 
 // written returns the patch's field at a path, or nil.
@@ -84,7 +86,7 @@ func (o *outcome) appendObject(b []byte, n *node) []byte {
 	b = append(b, '{')
 	start := len(b)
 	for _, child := range n.children {
-		if !child.present() {
+		if !child.present() || o.sealing && child.path == MarkPath {
 			continue
 		} else if len(b) > start {
 			b = append(b, ',')

@@ -18,7 +18,7 @@ func (d *Document) Context(f *causal.Frontier) causal.Context {
 	})
 	ctx := reading.Context(&d.record.Header, f)
 	named, summary := d.summarize(f)
-	ctx.Counts, ctx.Summary = named.Bare(), summary
+	ctx.Counts, ctx.Summary, ctx.Sealed = named.Bare(), summary, d.Sealed()
 	return ctx.WithParts(d.PartsShown(f))
 }
 

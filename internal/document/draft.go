@@ -26,6 +26,10 @@ type Write struct {
 	Check func(doc []byte) error
 	// ShowResult says that the caller will ask the document for its fields as the edit leaves them.
 	ShowResult bool
+	// Sealing, unless it is nil, says that the patch writes a mark. It is given the outcome, and may refuse the write.
+	Sealing func(View) error
+	// Amends lets a delete remove a sealed document.
+	Amends bool
 
 	Origin   causal.Origin    // that the edit will have
 	Frontier *causal.Frontier // at the record's moment
@@ -106,6 +110,9 @@ func (d *Document) Prepare(w Write) (Drafted, error) {
 		text = []byte("null")
 	}
 	fields, err := d.fieldsToDraft(w, text)
+	if err == nil {
+		err = d.checkSeal(&w, fields)
+	}
 	if err != nil {
 		return Drafted{}, err
 	}
@@ -236,7 +243,7 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 		answer = d.kernel.Answer(d.sawCounters() && !d.metUnseen)
 	}
 	mayEmptyElsewhere := d.EditOnly && d.removesElsewhere()
-	if d.Check == nil && !d.ShowResult && !mayEmptyElsewhere && d.beginsSmall() {
+	if d.Check == nil && d.Sealing == nil && !d.ShowResult && !mayEmptyElsewhere && d.beginsSmall() {
 		return answer, d.checkHeader()
 	}
 	if !d.edit.Versionless {
@@ -259,6 +266,8 @@ func (d *draft) finish(text []byte) (answer causal.Answer, _ error) {
 	}
 	if err := d.checkHeader(); err != nil {
 		return answer, err
+	} else if d.Sealing != nil {
+		return answer, cmp.Or(d.Sealing(d.doc.View()), d.check(existed))
 	}
 	return answer, d.check(existed)
 }
@@ -318,7 +327,11 @@ func (d *draft) replace() {
 		d.thinPartsShown()
 	}
 	d.edit.Offsets = d.offsets()
-	d.kernel.AwaitIncrements(d.edit.Offsets)
+	if d.Sealing != nil { // or a member that lacked an increment which was signed would show an amendment
+		d.kernel.AwaitIncrements(slices.Concat(d.edit.Offsets, d.doc.record.Sums))
+	} else {
+		d.kernel.AwaitIncrements(d.edit.Offsets)
+	}
 	d.edit.Awaits = d.kernel.Awaits()
 	d.edit.Cite(causal.Byline{}, d.kernel.Inherited())
 	if d.edit.Bans = d.thinnedBans; !d.kernel.MayBan() {

@@ -26,7 +26,7 @@ type Inventory struct {
 // It must be called before Prepare.
 func (d *Document) Inventory() *Inventory {
 	h := &d.record.Header
-	if !d.Ordinary() || len(h.Bans) > 0 || len(d.versions) != len(d.record.Versions) {
+	if !d.Ordinary() || len(h.Bans) > 0 || len(d.versions) != len(d.record.Versions) || d.Sealed() {
 		return nil
 	}
 	inv := &Inventory{
@@ -80,7 +80,7 @@ func (inv *Inventory) grown(fields []field) (s size, memory int, isAddition bool
 		isObject, present := inv.isObject[inv.hash(f.path)]
 		switch {
 		case f.kind == kindObject && isObject:
-		case f.kind != kindObject && f.kind != kindValue || present:
+		case f.kind != kindObject && f.kind != kindValue || present || f.path == MarkPath:
 			return s, memory, false
 		case f.path != "":
 			s.fields, s.bytes = s.fields+1, s.bytes+len(f.path)-len(parent(f.path))+len(f.text)

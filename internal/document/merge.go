@@ -28,6 +28,7 @@ type Document struct {
 	record    causal.Record
 	versions  []*version // those that were read, in dot order
 	nodes     map[string]*node
+	mark      *node  // the one at MarkPath, which every read and write asks for
 	spare     []node // are allocated together
 	memory    int
 	parsed    int // as in a Scratch
@@ -175,6 +176,9 @@ func (d *Document) node(path string) *node {
 		n.path, n.parts = path, n.onePart[:0]
 		above := d.node(parent(path))
 		d.nodes[path], above.children = n, append(above.children, n)
+		if path == MarkPath {
+			d.mark = n
+		}
 	}
 	return n
 }

@@ -23,6 +23,8 @@ type View struct {
 	Increments []causal.Dot
 	// Sources is nil unless the reader asked for it.
 	Sources []Source
+	// Marks is nil unless the document is sealed.
+	Marks []string
 	// Partial says that the document is too large to read at once, and that some patches are left out.
 	Partial bool
 }
@@ -44,7 +46,7 @@ func detached(source causal.Version) causal.Version {
 // View returns what a reader sees. Replicas that have delivered the same edits return the same.
 func (d *Document) View() View {
 	d.findBases()
-	v := View{Partial: d.partial, Increments: latestIncrements(d.record.Sums)}
+	v := View{Partial: d.partial, Increments: latestIncrements(d.record.Sums), Marks: d.marks()}
 	if root := d.nodes[""]; root.present() || d.partial {
 		v.JSON = root.appendObject(make([]byte, 0, 256))
 		v.Conflicts = root.appendConflicts(nil)
@@ -81,7 +83,7 @@ func (n *node) holdsConflict() bool {
 // Size returns about how much memory v holds.
 func (v View) Size() int {
 	const dotBytes = 16
-	size := len(v.JSON) + dotBytes*(len(v.Patches)+len(v.Shown)+len(v.Increments))
+	size := len(v.JSON) + dotBytes*(len(v.Patches)+len(v.Shown)+len(v.Increments)) + markBytes*len(v.Marks)
 	for _, source := range v.Sources {
 		size += partBytes + len(source.Path)
 	}

@@ -32,7 +32,7 @@ func exactContext(c causal.Context, record causal.Record) causal.Context {
 		}
 	}
 	ancestry := causal.AncestryOf(record.Versions, causal.NewDotSet(leftOut...))
-	return causal.Context{Seen: causal.NewDotSet(shown...), Tally: c.Tally, Mark: c.Mark, Ancestry: ancestry.Encode()}
+	return causal.Context{Seen: causal.NewDotSet(shown...), Tally: c.Tally, Mark: c.Mark, Ancestry: ancestry.Encode(), Sealed: c.Sealed}
 }
 
 func mergeDetached(record causal.Record) (*document.Document, error) {

@@ -209,11 +209,15 @@ func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, or
 
 // writeOf returns an op as a document takes it, but for its schemas.
 func (d documents) writeOf(op Op, f *causal.Frontier, origin causal.Origin) document.Write {
-	return document.Write{
+	w := document.Write{
 		Patch: op.Value, Checked: op.checked != nil && bytes.Equal(op.checked, op.Value),
 		Context: op.Context, Blind: op.Blind, WriteOnly: op.WriteOnly, EditOnly: op.EditOnly,
-		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f, AtEdge: d.atEdge,
+		ValuesMax: d.db.siblingsMax, Origin: origin, Frontier: f, AtEdge: d.atEdge, Amends: op.Amends,
 	}
+	if op.sealing != nil {
+		w.Sealing = confirmSeal
+	}
+	return w
 }
 
 // lockedValidationMax is about a millisecond. A document that costs more is validated without the write lock.

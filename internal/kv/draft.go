@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/system/dictionary"
 )
 
@@ -144,6 +145,9 @@ func (db *DB) prepareValue(op Op, h *causal.Header, versions iter.Seq2[*causal.V
 	if !op.Delete {
 		if p.siblings = int(kept.all.siblings) + 1; db.overfills(len(op.Value), kept, replaced) {
 			p.refusal = ErrTooManySiblings
+			if seal.IsKey(op.Key) {
+				p.refusal = errTooManySeals
+			}
 		}
 	}
 	return p

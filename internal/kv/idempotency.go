@@ -94,6 +94,7 @@ func (c *idempotencyRecord) resultsFor(ops []Op) []Result {
 		dot := causal.Dot{Origin: c.head.Origin, Counter: c.head.Counter - uint64(len(c.answers)-1-i)}
 		results[i] = Result{Dot: dot, Context: document.Bounded(a.To(ops[i].Context)), Siblings: a.siblings}
 		results[i].Context.Mark, results[i].Context.Began = c.head, c.answers[0].Began
+		results[i].Context.Sealed = ops[i].sealing != nil
 	}
 	return results
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 
 	"depotledger.example/depot/internal/budget"
@@ -14,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/keyset"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
 )
@@ -25,17 +25,20 @@ const pageBytesMax, PageRecordsMax = 4 << 20, 50_000
 const sampleItems = 256
 
 // FirstKey returns the least that a client's key with a prefix can be. Those of
-// the roster, of documents and of files start with a control character, and those of values do not.
+// the roster, documents, files and seals start with a control character, and those of values do not.
 func FirstKey(prefix string) string {
-	if document.IsKey(prefix) || fileref.IsKey(prefix) {
+	if document.IsKey(prefix) || fileref.IsKey(prefix) || seal.IsKey(prefix) {
 		return prefix
 	}
 	return max(prefix, " ")
 }
 
-// ClientKey returns a stored key as clients know it, whether it is a value's, a document's or a file's.
+// ClientKey returns a stored key as clients know it, whether it is a value's, a document's, a file's or a seal's.
 func ClientKey(stored string) string {
-	return strings.TrimPrefix(strings.TrimPrefix(stored, document.Prefix), fileref.Prefix)
+	if document.IsKey(stored) || fileref.IsKey(stored) || seal.IsKey(stored) {
+		return stored[len(document.Prefix):]
+	}
+	return stored
 }
 
 // A Query chooses the keys of a scan. They are documents or files if Prefix is such a key, or else values.
@@ -43,7 +46,7 @@ type Query struct {
 	Prefix, After string
 	Until         string // the last key that may be chosen; empty for no bound
 	Limit         int
-	ConflictsOnly bool
+	ConflictsOnly bool // which takes in amended documents
 	// Required, unless it is nil, names the fields that a key's document must have. ConflictsOnly then also chooses
 	// the documents that lack one.
 	Required func(key string) []string
@@ -60,7 +63,7 @@ type Query struct {
 	Stored bool
 }
 
-// SourcesMin returns the fewest values and running sums that a key's record must have to be chosen.
+// SourcesMin returns the fewest values and running sums that a key's record must have to be chosen, unless it is sealed.
 func (q Query) SourcesMin(key string) int {
 	if !q.ConflictsOnly || q.Required != nil && len(q.Required(key)) > 0 {
 		return 1
@@ -70,7 +73,7 @@ func (q Query) SourcesMin(key string) int {
 
 // Chooses reports whether an item, whose key is in range, belongs on a page.
 func (q Query) Chooses(item *Item) bool {
-	if !q.ConflictsOnly || item.Conflicted() {
+	if !q.ConflictsOnly || item.Conflicted() || seal.Amended(item.Document) {
 		return item.Exists()
 	}
 	return q.Required != nil && len(item.Document.Missing(q.Required(item.Key))) > 0
@@ -293,7 +296,7 @@ func (p *pageMaker) add(ctx context.Context, key string, record store.Record, ta
 	}
 	var item Item
 	switch {
-	case narrow && len(whole.Siblings())+len(whole.Sums) < p.q.SourcesMin(key):
+	case narrow && len(whole.Siblings())+len(whole.Sums) < p.q.SourcesMin(key) && !p.db.MayBeSealed(key, whole):
 	case narrow && p.q.KeysOnly && !p.q.ConflictsOnly && !document.IsKey(key) && len(whole.Siblings()) > 0:
 		p.page.Items = append(p.page.Items, Item{Key: key}) // with no value decoded
 		p.bytes += len(key)

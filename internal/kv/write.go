@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/schema"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/timegap"
 )
 
@@ -29,6 +30,8 @@ type Op struct {
 	WriteOnly bool
 	// EditOnly says that its writer has no right to delete.
 	EditOnly bool
+	// Amends says that its writer has the right to amend, and means to: it may delete a sealed document, or seal one anew.
+	Amends bool
 	// Refusal, if it is not nil, is the write's error, unless that is a retry of one that was made.
 	Refusal error
 	// OldContext is the context of release 1.x that it came with, if any, as that release's fingerprint covers it.
@@ -39,6 +42,7 @@ type Op struct {
 	implied bool   // its context is that of the read which its precondition has matched
 	locked  bool   // it is being drafted with the write lock
 	checked []byte // what SetPatch made its value
+	sealing *Sealing
 }
 
 // SetPatch makes a merge patch the op's value, or says what is wrong with it. A value that is set in any other way is checked again when it is drafted.
@@ -131,6 +135,7 @@ func (db *DB) refuse(ctx context.Context, req Request, why error) error {
 		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable, causal.ErrLacksReplacements, causal.ErrLacksUnshown,
 		document.ErrContextRequired, document.ErrReadAgain, document.ErrNotACounter, document.ErrNotComparable,
 		document.ErrBadPatch, document.ErrTooLarge, document.ErrEmptied, schema.ErrInvalid, schema.ErrTooCostly,
+		document.ErrSealed, seal.ErrUnsealable,
 	}
 	if !slices.ContainsFunc(telling, func(kind error) bool { return errors.Is(why, kind) }) {
 		return why
@@ -155,6 +160,8 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 	err := db.eng.AwaitIncarnation(ctx)
 	if err != nil {
 		return nil, 0, err
+	} else if req.Ops[0].sealing != nil {
+		req.Ops = db.spellSeal(ctx, req.Ops)
 	}
 	keys := make([]string, len(req.Ops))
 	for i, op := range req.Ops {

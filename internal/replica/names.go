@@ -33,6 +33,7 @@ type (
 	Page             = kv.Page
 	Tag              = kv.Tag
 	Precondition     = kv.Precondition
+	Sealing          = kv.Sealing
 	Part             = transfer.Part
 	Offer            = transfer.Offer
 	Ask              = transfer.Ask
@@ -93,6 +94,7 @@ var (
 	ErrOtherSender         = kv.ErrOtherSender
 	SiblingBytesMax        = kv.SiblingBytesMax
 	ClientKey              = kv.ClientKey
+	SealOps                = kv.SealOps
 	ErrPositionGone        = feed.ErrPositionGone
 	ErrNoRoom              = transfer.ErrNoRoom
 	DictionaryKey          = dictionary.Key

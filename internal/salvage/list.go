@@ -8,6 +8,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/seal"
 )
 
 // A Line of the list is a value that a folder has of a key in doubt, or some fields of its document.
@@ -41,6 +42,9 @@ const (
 
 // noteFile is for a file's record.
 const noteFile = "it is a file: depot file held deleted lists any bytes that the folders had, and depot file restore saves them"
+
+// noteSeal is followed by the seal. Only a signer can make it again.
+const noteSeal = "it is a seal, which no import can write: "
 
 // noteSpared is for a key that is entered, all but the removal of a suspect version.
 const noteSpared = "the folders may have replaced or deleted a value that the cluster still shows: check the key by hand"
@@ -186,7 +190,10 @@ func (k *record) list(mine *held, why string) error {
 		line.MayBeDeleted = slices.ContainsFunc(c.Versions, func(v causal.Version) bool { return k.mayBeCommon(c, v, mine) || k.mayBePassedOver(v, mine) }) ||
 			within(c.folder.Unsure, k.key) && slices.ContainsFunc(c.Sums, func(sum causal.Count) bool { return !k.isLost(sum.Dot, mine) })
 		emit := func(value []byte) error {
-			line.Value, listed = append([]byte{}, value...), true
+			if listed = true; seal.IsKey(k.key) {
+				return k.Observer.List(k.line(line.Note + "; " + noteSeal + string(value)))
+			}
+			line.Value = append([]byte{}, value...)
 			return k.Observer.List(line)
 		}
 		list := k.listValues

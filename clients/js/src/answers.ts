@@ -8,7 +8,7 @@ const apiCodes = `
   not_archived history_gone archive_unreachable
   too_large unsupported_encoding not_held member_only idempotency_mismatch invalid context_required
   outcome_unknown internal compare_required behind home_unreachable syncing index_building overloaded damaged
-  disk_full disk_failed undecodable upgrade_required no_keepers upload_mismatch bad_range file_unavailable`
+  disk_full disk_failed undecodable upgrade_required no_keepers upload_mismatch bad_range file_unavailable sealed`
   .trim()
   .split(/\s+/);
 

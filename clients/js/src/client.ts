@@ -5,6 +5,7 @@ import { abandon, type FileItem, filePath, type FileSource, piecesOf, type PutFi
 import { understood } from "./options.js";
 import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
+import { parseSeals, type Seal, type SealItem } from "./seals.js";
 import { mergeSessions } from "./session.js";
 import { backoff, type ClientOptions, queryPath, readPath, sleep, Transport, worthRetrying } from "./transport.js";
 import { update } from "./update.js";
@@ -125,6 +126,31 @@ export class Client extends HistoryCalls {
   /** Removes the fields that the context had seen. A concurrent change survives. */
   async deleteDoc(key: string, context: string, options?: WriteOptions): Promise<Written> {
     return this.#write("DELETE", keyPath("docs", key), undefined, context, options);
+  }
+
+  /**
+   * Signs a document as a patch leaves it. Later patches and deletes throw "sealed". Give `ifMatch` the etag of the read that
+   * the signer was shown, or `ifAbsent` to create the document. It needs the seal right, and a patch needs edit too, or create.
+   * Signing other content than a seal in force needs amend. Only a member offers this call, and the next three.
+   */
+  async seal(key: string, patch: JsonObject | undefined, options: WriteOptions): Promise<Written> {
+    return this.#write("POST", keyPath("seals", key), encode(patch === undefined ? {} : { patch }), undefined, options);
+  }
+
+  /** Returns all that has been signed under a key, even if its document has been deleted. */
+  async seals(key: string, options?: ReadOptions): Promise<Seal[]> {
+    return (await this.#read("seals", key, parseSeals, options)).seals;
+  }
+
+  /** Yields the seals of each key, as {@link scan} does values. */
+  scanSeals(options: Omit<ScanOptions, "conflicts" | "contexts"> = {}): AsyncGenerator<SealItem> {
+    return this.#scan("seals", parseSeals, understood("scan", options));
+  }
+
+  /** Deletes a document that may be sealed. It needs the amend right too. The seals stay. */
+  async deleteSealed(key: string, context: string, options?: WriteOptions): Promise<Written> {
+    const path = keyPath("docs", key);
+    return this.#write("DELETE", `${path}${path.includes("?") ? "&" : "?"}amend=true`, undefined, context, options);
   }
 
   /** Yields documents as {@link scan} does values. */

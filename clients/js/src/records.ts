@@ -43,6 +43,10 @@ export interface Document {
   partial: boolean;
   /** The paths of the fields that its schemas require and that it lacks, as after a delete that met a patch. */
   missing?: string[];
+  /** It has been signed, and its field `_seal` is the hash of what was. */
+  sealed?: boolean;
+  /** An edit that the signer had not seen has changed it since. */
+  amended?: boolean;
   /** It holds a number of 2^53 or more, such as a large count, which JavaScript may have rounded. */
   rounded: boolean;
   etag?: string;

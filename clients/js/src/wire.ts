@@ -56,9 +56,10 @@ export function parseItem({ key, context = "", etag, siblings, partial = false }
   };
 }
 
-export function parseDocument({ key, context = "", etag, doc, conflicts, missing, partial = false }: any): Document {
+export function parseDocument({ key, context = "", etag, doc, conflicts, missing, sealed, amended, partial = false }: any): Document {
   const rounded = holdsUnsafe(doc) || holdsUnsafe(conflicts);
-  return { key, context, etag, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded, ...(missing && { missing }) };
+  const rare = { ...(missing && { missing }), ...(sealed && { sealed }), ...(amended && { amended }) };
+  return { key, context, etag, doc: doc ?? null, conflicts: conflicts ?? [], partial, rounded, ...rare };
 }
 
 export function parseChanges(page: Changes): Changes {

@@ -11,12 +11,17 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/keyset"
+	"depotledger.example/depot/internal/seal"
 )
 
 // ClientKey returns a stored key as its client spells it, if it is in a key space that archives keep.
+// They keep no seals. No edit ever replaces one, so every member has them all, and a document's history has the patch
+// that sealed it.
 func ClientKey(stored string) (key string, kept bool) {
 	if document.IsKey(stored) {
 		return stored[len(document.Prefix):], true
+	} else if seal.IsKey(stored) {
+		return stored[len(seal.Prefix):], false
 	}
 	return stored, stored >= " "
 }

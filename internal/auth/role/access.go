@@ -20,11 +20,11 @@ const (
 
 // An Access is all that one token may do under one Table. It never changes.
 type Access struct {
-	read, edit, write keyset.Set
-	admin, sync       bool
+	read, create, edit, write, seal, amend keyset.Set
+	admin, sync                            bool
 }
 
-// Keys returns those to which it has the right read, edit or write.
+// Keys returns those to which it has a right other than admin and sync.
 func (a *Access) Keys(r token.Right) keyset.Set {
 	switch r {
 	case token.Read:
@@ -33,6 +33,12 @@ func (a *Access) Keys(r token.Right) keyset.Set {
 		return a.edit
 	case token.Write:
 		return a.write
+	case token.Create:
+		return a.create
+	case token.Seal:
+		return a.seal
+	case token.Amend:
+		return a.amend
 	}
 	return nil
 }
@@ -43,7 +49,11 @@ func (a *Access) Allows(r token.Right) bool {
 }
 
 // None reports whether it has no right.
-func (a *Access) None() bool { return len(a.read)+len(a.edit) == 0 && !a.sync }
+func (a *Access) None() bool { return a.prefixes() == 0 && !a.sync }
+
+func (a *Access) prefixes() int {
+	return len(a.read) + len(a.create) + len(a.edit) + len(a.write) + len(a.seal) + len(a.amend)
+}
 
 // A Table is the cluster's roles at one moment. It is safe for concurrent use.
 type Table struct {
@@ -67,7 +77,7 @@ func (t *Table) Access(bearer *token.Grant) *Access {
 	access, known := t.resolved.Peek(bearer) // which, unlike Get, shares the lock
 	if !known {
 		access = t.resolve(bearer)
-		if t.prefixes.Add(int64(len(access.read)+len(access.edit)+len(access.write))) > cachedPrefixes {
+		if t.prefixes.Add(int64(access.prefixes())) > cachedPrefixes {
 			t.prefixes.Store(0)
 			t.resolved.Purge()
 		}
@@ -106,6 +116,7 @@ func (t *Table) resolve(bearer *token.Grant) *Access {
 	}
 	return &Access{
 		read: keysWith(mayRead), edit: keysWith(mayEdit), write: keysWith(mayDelete),
+		create: keysWith(mayCreate), seal: keysWith(maySeal), amend: keysWith(mayAmend),
 		admin: granted[""]&mayAdminister != 0, sync: bearer.Allows(token.Sync),
 	}
 }

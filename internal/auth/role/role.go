@@ -39,13 +39,19 @@ const (
 	mayEdit
 	mayDelete
 	mayAdminister
+	mayCreate
+	maySeal
+	mayAmend
 )
 
 var powersOfRight = map[token.Right]powers{
-	token.Read:  mayRead,
-	token.Edit:  mayEdit,
-	token.Write: mayEdit | mayDelete,
-	token.Admin: mayRead | mayEdit | mayDelete | mayAdminister,
+	token.Read:   mayRead,
+	token.Create: mayCreate,
+	token.Edit:   mayCreate | mayEdit,
+	token.Write:  mayCreate | mayEdit | mayDelete,
+	token.Seal:   maySeal,
+	token.Amend:  mayAmend,
+	token.Admin:  mayRead | mayCreate | mayEdit | mayDelete | maySeal | mayAmend | mayAdminister,
 }
 
 func powersOf(rights ...token.Right) (p powers) {
@@ -57,7 +63,7 @@ func powersOf(rights ...token.Right) (p powers) {
 
 // rights returns the fewest that come to p.
 func (p powers) rights() (rights []token.Right) {
-	for _, r := range []token.Right{token.Admin, token.Read, token.Write, token.Edit} {
+	for _, r := range []token.Right{token.Admin, token.Read, token.Write, token.Edit, token.Create, token.Seal, token.Amend} {
 		if needed := powersOf(r); p&needed == needed && needed&^powersOf(rights...) != 0 {
 			rights = append(rights, r)
 		}
@@ -78,14 +84,20 @@ func (r Role) Check() error {
 	return nil
 }
 
+// NeedsLevel4 reports whether the role has a right that release 3.0 does not know. It would grant nothing there.
+func (r Role) NeedsLevel4() bool {
+	isNew := func(r token.Right) bool { return r == token.Create || r == token.Seal || r == token.Amend }
+	return slices.ContainsFunc(r.Grants, func(g Grant) bool { return slices.ContainsFunc(g.Rights, isNew) })
+}
+
 func (g Grant) check() error {
 	for _, r := range g.Rights {
 		if powersOf(r) == 0 {
-			return fmt.Errorf("unknown right %.40q: the rights are read, edit, write and admin", r)
+			return fmt.Errorf("unknown right %.40q: the rights are %s", r, token.RightNames)
 		}
 	}
 	if len(g.Rights) == 0 {
-		return errors.New("it needs at least one of the rights read, edit, write and admin")
+		return errors.New("it needs at least one of the rights " + token.RightNames)
 	} else if g.Prefix != "" && slices.Contains(g.Rights, token.Admin) {
 		return errors.New("admin cannot be limited to a prefix: a backup would show it every key")
 	}

@@ -21,7 +21,8 @@ import (
 // A Right is one kind of call that a token may make.
 type Right string
 
-// Read and Write are independent of each other. Admin includes both. Edit is Write without deletes.
+// Read and Write are independent of each other. Admin includes all. Edit is Write without deletes, and Create is Edit of
+// keys that have no value. Seal lets documents be sealed, and Amend lets the bearer's other rights change a sealed one.
 // Sync is what an edge shows to its parents. It stands alone, and Admin does not include it.
 const (
 	Read  Right = "read"
@@ -29,7 +30,14 @@ const (
 	Write Right = "write"
 	Admin Right = "admin"
 	Sync  Right = "sync"
+
+	Create Right = "create"
+	Seal   Right = "seal"
+	Amend  Right = "amend"
 )
+
+// RightNames lists, for an error, those that a client may have.
+const RightNames = "read, create, edit, write, seal, amend and admin"
 
 const (
 	// maxPrefixBytes is the length of the longest key.
@@ -68,7 +76,8 @@ func NewGrant(key ed25519.PublicKey, rights ...Right) Grant {
 
 // Allows reports whether the token's own rights include one, whatever its roles add.
 func (g *Grant) Allows(r Right) bool {
-	return slices.Contains(g.Rights, r) || r != Sync && slices.Contains(g.Rights, Admin) || r == Edit && g.Allows(Write)
+	return slices.Contains(g.Rights, r) || r != Sync && slices.Contains(g.Rights, Admin) ||
+		r == Edit && g.Allows(Write) || r == Create && g.Allows(Edit)
 }
 
 // OwnPrefixes returns those of the keys to which the token's own rights apply.
@@ -93,7 +102,7 @@ func (g *Grant) validate() error {
 	case len(g.Name) > maxNameBytes || !utf8.ValidString(g.Name) || strings.ContainsFunc(g.Name, unicode.IsControl):
 		return fmt.Errorf("a token's name must be at most %d bytes of UTF-8, with no control characters", maxNameBytes)
 	case len(g.Rights)+len(g.Roles) == 0:
-		return errors.New("a token needs a role, or at least one of the rights read, edit, write and admin")
+		return errors.New("a token needs a role, or at least one of the rights " + RightNames)
 	case len(g.Rights) == 0 && g.limited():
 		return errors.New("a prefix limits only a token's own rights, and not its roles; give it rights, or put the prefix in a role")
 	case len(g.Roles) == 0 && len(g.Claims) > 0:
@@ -103,13 +112,15 @@ func (g *Grant) validate() error {
 	case g.limited() && g.Allows(Admin):
 		return errors.New("an admin token cannot be limited to a prefix: a backup would show it every key")
 	case g.Edge != "" && g.Allows(Admin):
-		return errors.New("an edge offers no administration, so its tokens have only the rights read, edit and write")
+		return errors.New("an edge offers no administration, so its tokens have only the rights read, create, edit and write")
+	case g.Edge != "" && (g.Allows(Seal) || g.Allows(Amend)):
+		return errors.New("only members seal and amend, so an edge's tokens have only the rights read, create, edit and write")
 	case g.Allows(Sync) && (len(g.Rights) > 1 || g.Name == "" || len(g.Prefixes) == 0 || g.Edge != "" || len(g.Roles) > 0):
 		return errors.New("an edge's own token has its name, at least one prefix, and only the right sync")
 	}
 	for _, r := range g.Rights {
-		if !slices.Contains([]Right{Read, Edit, Write, Admin, Sync}, r) {
-			return fmt.Errorf("unknown right %q: the rights are read, edit, write and admin", r)
+		if !slices.Contains([]Right{Read, Edit, Write, Admin, Sync, Create, Seal, Amend}, r) {
+			return fmt.Errorf("unknown right %q: the rights are %s", r, RightNames)
 		}
 	}
 	for _, prefix := range g.OwnPrefixes() {

@@ -14,6 +14,7 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/seal"
 )
 
 // exportDocument writes a line for a document's fields, and one for each value of each conflict.
@@ -38,10 +39,15 @@ func patchesOf(doc client.Document) ([]json.RawMessage, error) {
 	if doc.Partial {
 		return nil, fmt.Errorf("the document %s is too large to read whole: remove some of its fields, or take a backup", doc.Key)
 	}
+	if seal.MayMark(doc.Doc) { // no import may write a mark
+		doc.Doc = seal.Content(doc.Doc)
+	}
 	patches := split(doc.Doc)
 	for _, c := range doc.Conflicts {
 		for _, v := range c.Values {
-			if string(v.Value) == "null" { // an import would show the estimate beside it as certain
+			if _, isMark := document.ParseMark(v.Value); isMark && c.Path == document.MarkPath {
+				continue
+			} else if string(v.Value) == "null" { // an import would show the estimate beside it as certain
 				return nil, fmt.Errorf("the counter %s of the document %s has no known total: set it, and export again", c.Path, doc.Key)
 			}
 			patches = append(patches, split(spell(c.Patch(v.Value)))...)

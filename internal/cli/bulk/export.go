@@ -38,7 +38,10 @@ type (
 // Export writes every value under prefix to w, then every document, and returns how many lines that took.
 // It leaves out each document that an import would not bring back, and ends with an error that names it.
 // That also names each conflict that is past the member's limits, but those are written, since another member may have room.
-func Export(ctx context.Context, depot *client.Client, prefix string, w io.Writer) (values int64, err error) {
+// It writes a sealed document without its mark, and tells the observers of every document that it reads.
+func Export(
+	ctx context.Context, depot *client.Client, prefix string, w io.Writer, observers ...func(client.Document),
+) (values int64, err error) {
 	buffered := bufio.NewWriterSize(w, bufferBytes)
 	encoder := json.NewEncoder(buffered)
 	encoder.SetEscapeHTML(false)
@@ -54,6 +57,9 @@ func Export(ctx context.Context, depot *client.Client, prefix string, w io.Write
 	}
 	var refused omissions
 	for doc, err := range depot.ScanDocs(ctx, client.Query{Prefix: prefix, PageSize: exportPage, Increments: true}) {
+		for _, observe := range observers {
+			observe(doc)
+		}
 		if err == nil {
 			err = cmp.Or(crowds.addDocument(doc), exportDocument(encoder, doc, &values))
 		}

@@ -29,6 +29,7 @@ type patcher struct {
 
 // An expectation is what a plan assumes of one document.
 type expectation struct {
+	sealed   bool
 	facts    facts  // those that were looked up, and those that have been written since
 	etag     string // from the last read
 	outdated bool   // it may have been written since
@@ -41,7 +42,7 @@ func (im *importer) newPatcher(contested map[string]bool, earlier int) *patcher 
 }
 
 func (p *patcher) expect(doc client.Document, held facts) {
-	p.expected[doc.Key] = &expectation{facts: maps.Clone(held), etag: doc.ETag}
+	p.expected[doc.Key] = &expectation{facts: maps.Clone(held), etag: doc.ETag, sealed: doc.Sealed}
 }
 
 func (p *patcher) of(key string) *expectation {
@@ -54,7 +55,10 @@ func (p *patcher) of(key string) *expectation {
 // write writes the empty patches, and then each lacking line, with the context of its key's empty patch if it has one.
 // An empty patch would outlive a line that is refused, so the lines are screened first.
 func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
-	if len(empty) == 0 && !p.im.opts.DryRun {
+	lacking, err := p.rejectSealed(lacking)
+	if err != nil {
+		return err
+	} else if len(empty) == 0 && !p.im.opts.DryRun {
 		return p.writeLines(ctx, lacking)
 	}
 	lacking, seeds, err := p.rehearse(ctx, lacking)
@@ -87,6 +91,20 @@ func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
 	return p.writeLines(ctx, lacking)
 }
 
+var errSealed = &client.Error{Code: client.ErrSealed, Detail: "the document is sealed"}
+
+// rejectSealed returns the lines of other documents.
+func (p *patcher) rejectSealed(lines []line) (others []line, err error) {
+	for _, l := range lines {
+		if p.of(l.key).sealed {
+			err = cmp.Or(err, p.im.rejectRefused(l, errSealed))
+		} else {
+			others = append(others, l)
+		}
+	}
+	return others, err
+}
+
 // wasSeed reports whether a line has been written as its document's first patch, and if so counts it.
 func (p *patcher) wasSeed(l line) bool {
 	e := p.of(l.key)
@@ -98,7 +116,7 @@ func (p *patcher) wasSeed(l line) bool {
 	return true
 }
 
-// writeEmpty makes no document, since the import may stop there. The lines of one that has been deleted meanwhile are planned again.
+// writeEmpty makes no document, since the import may stop there. The lines of one that has been deleted or sealed meanwhile are planned again.
 func (p *patcher) writeEmpty(ctx context.Context, batch []line) error {
 	ops := puts(batch)
 	for i := range ops {
@@ -108,7 +126,7 @@ func (p *patcher) writeEmpty(ctx context.Context, batch []line) error {
 	for i, result := range results {
 		p.contexts[batch[i].key] = result.Context
 	}
-	if half := len(batch) / 2; !unmet(err) {
+	if half := len(batch) / 2; !unmet(err) && !sealed(err) {
 		return err
 	} else if half > 0 {
 		return cmp.Or(p.writeEmpty(ctx, batch[:half]), p.writeEmpty(ctx, batch[half:]))
@@ -152,6 +170,11 @@ func unmet(err error) bool {
 // invalid reports whether a write is known not to have been made, because of a schema.
 func invalid(err error) bool {
 	return errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrOutcomeUnknown)
+}
+
+// sealed is the same for a seal.
+func sealed(err error) bool {
+	return errors.Is(err, client.ErrSealed) && !errors.Is(err, client.ErrOutcomeUnknown)
 }
 
 func (p *patcher) send(ctx context.Context, batch []line) error {

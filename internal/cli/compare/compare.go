@@ -51,6 +51,7 @@ type Difference struct {
 	Key      string   `json:"key"`
 	Document bool     `json:"document,omitempty"`
 	File     bool     `json:"file,omitempty"`
+	Seals    bool     `json:"seals,omitempty"`
 	Here     []string `json:"here"`
 	There    []string `json:"there"`
 }
@@ -89,8 +90,8 @@ func Replicas(ctx context.Context, here, there *client.Client, opts Options) (Re
 	}
 	c.result = Result{Here: a.Name, There: b.Name, Verdict: Equal, Differences: []Difference{}}
 	spaces := []space{values, documents}
-	if min(a.Format.InUse, b.Format.InUse) >= format.Current { // below which there are no files
-		spaces = append(spaces, files)
+	if min(a.Format.InUse, b.Format.InUse) >= format.Current { // below which there are no files or seals
+		spaces = append(spaces, files, seals)
 	}
 	for _, c.space = range spaces {
 		if err == nil {
@@ -162,7 +163,7 @@ func (c *comparison) recheck(ctx context.Context) (differences []Difference, pro
 			return nil, false, err
 		}
 		if a.contents != b.contents {
-			remaining, differences = append(remaining, key), append(differences, Difference{key, c.space.documents, c.space.files, a.dots, b.dots})
+			remaining, differences = append(remaining, key), append(differences, Difference{key, c.space.documents, c.space.files, c.space.seals, a.dots, b.dots})
 		}
 	}
 	c.suspects = remaining

@@ -68,16 +68,26 @@ func ofFile(item client.FileItem) record {
 	return r
 }
 
-// A space is the keys of values, of documents or of files' records, and how to read them.
+func ofSeals(item client.SealItem) record {
+	r := record{key: item.Key, dots: []string{}}
+	for _, s := range item.Seals {
+		signed := sha256.Sum256(fmt.Appendln(nil, r.contents, s.Dot, s.Member, s.Author, s.Time.UnixNano(), string(s.Doc)))
+		r.dots, r.contents = append(r.dots, s.Dot), fmt.Sprintf("%x", signed)
+	}
+	return r
+}
+
+// A space is the keys of values, documents, files' records or seals, and how to read them.
 type space struct {
-	documents, files bool
-	digest           func(c *client.Client, ctx context.Context, after, until string, limit int) (client.Digest, error)
+	documents, files, seals bool
+	digest                  func(c *client.Client, ctx context.Context, after, until string, limit int) (client.Digest, error)
 }
 
 var (
 	values    = space{digest: (*client.Client).Digest}
 	documents = space{digest: (*client.Client).DigestDocs, documents: true}
 	files     = space{digest: (*client.Client).DigestFiles, files: true}
+	seals     = space{digest: (*client.Client).DigestSeals, seals: true}
 )
 
 func (s space) get(ctx context.Context, depot *client.Client, key string) (record, error) {
@@ -87,6 +97,9 @@ func (s space) get(ctx context.Context, depot *client.Client, key string) (recor
 	} else if s.files {
 		item, err := depot.StatFile(ctx, key)
 		return ofFile(item), err
+	} else if s.seals {
+		seals, err := depot.Seals(ctx, key)
+		return ofSeals(client.SealItem{Key: key, Seals: seals}), err
 	}
 	for r, err := range valueRecords(depot.GetValues(ctx, key)) {
 		return r, err
@@ -99,6 +112,9 @@ func (s space) scan(ctx context.Context, depot *client.Client, q client.Query) i
 		return recordsOf(depot.ScanDocs(ctx, q), ofDocument)
 	} else if s.files {
 		return recordsOf(depot.ScanFiles(ctx, q), ofFile)
+	} else if s.seals {
+		q.NoContexts = false // seals have none
+		return recordsOf(depot.ScanSeals(ctx, q), ofSeals)
 	}
 	return valueRecords(depot.ScanValues(ctx, q))
 }

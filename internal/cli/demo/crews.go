@@ -59,6 +59,9 @@ func (c crews) stock(ctx context.Context) error {
 	if err := c.stockFiles(ctx); err != nil {
 		return err
 	}
+	if err := c.stockOrders(ctx); err != nil {
+		return err
+	}
 	for start := 0; start < c.fleet; start += client.MaxBatchOps {
 		var ops []client.Op
 		for i := start; i < min(start+client.MaxBatchOps, c.fleet); i++ {

@@ -16,7 +16,8 @@ type ConflictsCmd struct{ listing }
 
 func (*ConflictsCmd) Help() string {
 	return display.Help("Lists the keys that were edited concurrently, and that nobody has merged yet, and each conflicting field of a document. depot resolve settles one. "+
-		"It also lists each field that a schema requires and a document lacks, as after a delete that met a patch.",
+		"It also lists each field that a schema requires and a document lacks, as after a delete that met a patch, "+
+		"and each sealed document that has been amended.",
 		"depot conflicts",
 		"depot conflicts wagon/ --json")
 }
@@ -44,6 +45,9 @@ func (c *ConflictsCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cli
 		}
 		for _, path := range doc.Missing {
 			rows += doc.Key + " " + display.Preview([]byte(path)) + "\t0\t(missing, though its schema requires it)\n"
+		}
+		if doc.Amended {
+			rows += doc.Key + "\t-\t(amended since it was sealed: see depot seals)\n"
 		}
 		if doc.Partial && rows == "" {
 			return doc.Key + "\t?\t(a read leaves it out: remove large fields)\n"

@@ -19,6 +19,8 @@ type DeleteCmd struct {
 	Context contextFlag `help:"Delete exactly what this context, from depot get, had seen."`
 	// WithFiles is off since files may outlive their record, as evidence does. Give it when they should not.
 	WithFiles bool `help:"Then delete the key's file too, and the files under KEY/."`
+	// Amend is off since a sealed document should not go by a slip. Give it to withdraw one.
+	Amend bool `help:"Delete a document even if it is sealed. This needs the amend right, and its seals stay."`
 	space
 	target.Remote
 }
@@ -72,7 +74,11 @@ func (c *DeleteCmd) deleteRecord(ctx context.Context, t *terminal.Terminal, depo
 		done.Result, err = depot.Delete(ctx, c.Key, seen)
 	}
 	if c.Docs || !c.Values && errors.Is(err, client.ErrBadContext) { // a context opens only for what it was read from
-		done.Result, err = depot.DeleteDoc(ctx, c.Key, seen)
+		deleteDoc := depot.DeleteDoc
+		if c.Amend {
+			deleteDoc = depot.DeleteSealed
+		}
+		done.Result, err = deleteDoc(ctx, c.Key, seen)
 	}
 	if err != nil {
 		return done.failed(t, err)

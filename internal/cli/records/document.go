@@ -2,7 +2,6 @@ package records
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -16,13 +15,12 @@ import (
 	"depotledger.example/depot/internal/cli/exit"
 	"depotledger.example/depot/internal/cli/settle"
 	"depotledger.example/depot/internal/cli/terminal"
+	"depotledger.example/depot/internal/seal"
 )
 
 // showDocument prints a document's fields, and each conflicting value in full, numbered from 1.
 func showDocument(w io.Writer, doc client.Document) {
-	var fields bytes.Buffer
-	_ = json.Indent(&fields, doc.Doc, "", "  ") // it has been parsed
-	fmt.Fprintln(w, display.Printable(fields.Bytes()))
+	fmt.Fprintln(w, indented(doc.Doc))
 	for _, c := range doc.Conflicts {
 		fmt.Fprintf(w, "\n%s has %s\n", display.Printable([]byte(c.Path)), display.Count(len(c.Values), "value"))
 		for i, v := range c.Values {
@@ -32,6 +30,9 @@ func showDocument(w io.Writer, doc client.Document) {
 			}
 			fmt.Fprintf(w, "[%d] from %s at %s: %s\n", i+1, from, display.Saved(v.SavedAt, v.Time), display.Printable(v.Value))
 		}
+	}
+	if doc.Amended {
+		fmt.Fprintf(w, "\nit is sealed, and has been amended: depot seals %s shows what was signed\n", display.ShellWord(doc.Key))
 	}
 	if doc.Partial {
 		fmt.Fprintln(w, "\nthere is more: the document is too large to read at once")
@@ -46,6 +47,10 @@ func previewDocument(doc client.Document) string {
 	switch {
 	case !doc.Exists():
 		return "deleted"
+	case doc.Amended:
+		return "(amended) " + display.Preview(seal.Content(doc.Doc))
+	case doc.Sealed:
+		return "(sealed) " + display.Preview(seal.Content(doc.Doc))
 	case len(doc.Conflicts) > 0:
 		return fmt.Sprintf("(%s) %s", display.Count(len(doc.Conflicts), "conflict"), display.Preview(doc.Doc))
 	}
@@ -63,6 +68,9 @@ func (c *ResolveCmd) resolveDocument(ctx context.Context, t *terminal.Terminal, 
 	switch {
 	case !doc.Exists():
 		return noValue(c.Key)
+	case doc.Amended:
+		return exit.Fail(exit.Siblings, "depot seals "+display.ShellWord(doc.Key)+", and then depot seal --amend",
+			"%s is sealed and has been amended, which only another seal settles", doc.Key)
 	case len(doc.Conflicts) == 0 && doc.Partial:
 		return exit.Fail(exit.Siblings, "depot get --docs "+display.ShellWord(doc.Key),
 			"%s is too large to read whole, and the rest may have a conflict: remove its large fields first", doc.Key)

@@ -22,7 +22,7 @@ type ExportCmd struct {
 
 func (*ExportCmd) Help() string {
 	return display.Help(`Writes one {"key", "value"} a line, in key order, with a line for each sibling, and then a {"key", "doc"} for each document. `+
-		"Keys are read a page at a time; for a copy of one moment, use depot backup.",
+		"Keys are read a page at a time; for a copy of one moment, or one with seals, use depot backup.",
 		"depot export records.jsonl",
 		"depot export --prefix wagon/7/ | jq -r .value")
 }
@@ -32,15 +32,19 @@ func (c *ExportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 		defer t.Notef("an export has no files: depot file backup copies those")
 	}
 	var values int64
+	sealed := false
 	err := t.Save(c.File, func(w io.Writer) (err error) {
 		if !terminal.IsTerminal(w) {
 			bar := t.Progress("exporting", -1, terminal.InBytes)
 			defer bar.Finish()
 			w = io.MultiWriter(w, bar)
 		}
-		values, err = bulk.Export(ctx, depot, c.Prefix, w)
+		values, err = bulk.Export(ctx, depot, c.Prefix, w, func(doc client.Document) { sealed = sealed || doc.Sealed })
 		return err
 	})
+	if sealed {
+		t.Notef("an export has no seals, so an import leaves its documents unsealed: depot seals lists them, and depot backup keeps them")
+	}
 	switch {
 	case t.IsOutput(c.File):
 		return err

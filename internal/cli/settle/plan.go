@@ -72,7 +72,9 @@ func (r Rule) PlanDocument(doc client.Document, paths []string) (p Plan, _ error
 			continue
 		}
 		var refusal error
-		if slices.ContainsFunc(doc.Conflicts, func(other client.Conflict) bool {
+		if doc.Sealed {
+			refusal = errors.New("the document is sealed: only depot seal --amend settles it")
+		} else if slices.ContainsFunc(doc.Conflicts, func(other client.Conflict) bool {
 			return other.Path != c.Path && (within(c.Path, other.Path) || within(other.Path, c.Path))
 		}) {
 			refusal = errors.New("it is inside another conflict, or holds one, which a patch would decide too")

@@ -14,7 +14,7 @@ const batchBytesMax = client.MaxBatchBytes / 8
 // refusals are of one record's write. Any other error would come again for the next.
 var refusals = []error{
 	client.ErrInvalid, client.ErrForbidden, client.ErrTooLarge, client.ErrTooManySiblings, client.ErrContextRequired,
-	client.ErrBadRequest, client.ErrNotComparable, client.ErrNotACounter, client.ErrUndecodable,
+	client.ErrBadRequest, client.ErrNotComparable, client.ErrNotACounter, client.ErrUndecodable, client.ErrSealed,
 }
 
 // A Writer makes plans in batches, and reports each decision once it has been saved, or has been left.

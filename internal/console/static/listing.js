@@ -13,7 +13,7 @@ const bytesPerSecondMax = 1 << 20;
 const watchRestMs = 5000;
 const drawEveryMs = 500;
 
-export const isConflicted = (item) => item.siblings?.length > 1 || item.conflicts?.length > 0 || item.missing?.length > 0;
+export const isConflicted = (item) => item.siblings?.length > 1 || item.conflicts?.length > 0 || item.missing?.length > 0 || item.amended === true;
 
 // usePage gathers one page of keys, from as many of the node's answers as that takes.
 // It gathers the page again when `asked` changes, and when `tick` does unless the search was a long one.

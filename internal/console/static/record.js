@@ -8,6 +8,7 @@ import { draftOf, draftsSurviveReload, setDraft, useDrafts } from "./drafts.js";
 import { rebaseDocument } from "./edits.js";
 import { isConflicted } from "./listing.js";
 import { Editor, rebaseValue, useText } from "./editor.js";
+import { Seals, unmarked } from "./seals.js";
 import { Timeline } from "./timeline.js";
 import { exists, verdict } from "./verdict.js";
 
@@ -30,7 +31,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
   const [held, setHeld] = useState(null);
   const mayRead = read || (error && error.status !== 403); // the draft may be from before another token signed in
   const item = mayRead ? draft?.base ?? held ?? read?.item : undefined;
-  useLayoutEffect(() => void (item && isConflicted(item) && setHeld(item)), [item]);
+  useLayoutEffect(() => void (item && isConflicted(item) && !item.sealed && setHeld(item)), [item]);
 
   // A reload ends with the first read that began after it. The draft is then done with, or moves onto that read.
   const [reloaded, setReloaded] = useState({ times: 0 });
@@ -115,9 +116,10 @@ export function Record({ api, route, docs, onRead, onWritten }) {
       </p>`}
       ${draft && !draftsSurviveReload() && html`<p class="notice warning">The browser has no room to keep this typing through a reload.</p>`}
     </div>
-    ${item && html`<fieldset key=${state(item) + reloaded.times} disabled=${Boolean(write || reload)}
+    ${item?.sealed && html`<${Seals} key=${state(item)} api=${api} item=${item} />`}
+    ${item && html`<fieldset key=${state(item) + reloaded.times} disabled=${Boolean(write || reload || item.sealed)}
       onfocusin=${(event) => event.target.matches("textarea, input") && setHeld(item)}>
-      <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item} siblings=${item.siblings} form=${draft?.form} setForm=${setForm} write=${save}>
+      <${docs ? Document : isConflicted(item) ? Conflict : Single} item=${item.sealed ? unmarked(item) : item} siblings=${item.siblings} form=${draft?.form} setForm=${setForm} write=${save}>
         ${exists(item) && html`<${Delete} siblings=${item.siblings?.length} onAsk=${() => setHeld(item)} onDelete=${() => save(null)} />`}
       <//>
     </fieldset>`}
@@ -127,6 +129,7 @@ export function Record({ api, route, docs, onRead, onWritten }) {
 // overtaking says what a save would do, now that there is a later read than the one on the screen.
 function overtaking(latest) {
   if (!exists(latest)) return "This record has been deleted since you opened it. If you save now, it is made again with only what you changed.";
+  if (latest.sealed) return "This document has been sealed since you opened it, so a save would be refused.";
   const changed = "This record has changed since you opened it. If you save now,";
   if (latest.siblings) return `${changed} any newer value stays beside yours, as a sibling.`;
   const counts = latest.sources?.some((source) => source.counter) ? " A newer increment is added to the number that you type." : "";

@@ -2,6 +2,7 @@
 import { go, html, link, Problem, submitted, useLayoutEffect, useState } from "./ui.js";
 import { count, duration, excerpt, number } from "./format.js";
 import { label } from "./fields.js";
+import { withoutMark } from "./seals.js";
 import { isConflicted, useChanges, usePage } from "./listing.js";
 import { Record } from "./record.js";
 import { Search } from "./search.js";
@@ -142,21 +143,23 @@ const Keys = ({ items, changed, place: { route, space, open } }) => html`<ul cla
     <a href=${link({ ...route, key: item.key, docs: route.view === "conflicts" && space.docs })} aria-current=${item.key === open ? "true" : null}>
       <b>${item.key}</b>
       ${isConflicted(item) && html`<span class="badge">${badge(item)}</span>`}
+      ${item.sealed && !item.amended && html`<span class="quiet">sealed</span>`}
       ${item.siblings?.length === 1 && html`<span class="quiet">${item.siblings[0].member}</span>`}
       <code class="quiet">${summary(item)}</code>
     </a>
   </li>`)}
 </ul>`;
 
-function badge({ conflicts, siblings }) {
+function badge({ amended, conflicts, siblings }) {
+  if (amended) return "amended";
   if (siblings) return `${siblings.length} siblings`;
   return conflicts.length > 0 ? count(conflicts.length, "conflict") : "incomplete";
 }
 
-function summary({ doc, conflicts, missing, siblings }) {
+function summary({ doc, conflicts, missing, sealed, siblings }) {
   if (missing && conflicts.length === 0) return "lacks " + missing.slice(0, 12).map((path) => label(path)).join(", ");
   if (conflicts?.length > 0) return "in " + conflicts.slice(0, 12).map((c) => label(c.path)).join(", ");
   if (siblings?.length > 1) return "from " + siblings.slice(0, 12).map((s) => s.member).join(", ");
-  const value = siblings?.[0] ?? (doc && { value: doc });
+  const value = siblings?.[0] ?? (doc && { value: sealed ? withoutMark(doc) : doc });
   return value ? excerpt(value, 120) : "(deleted)";
 }

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
 	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/storage/lsm"
 	"depotledger.example/depot/internal/storage/store"
 )
@@ -118,7 +119,8 @@ func (s *scan) add(key string, stored, overlaid []byte) error {
 	if wire.HasMarker(r.record.Versions) && s.q.ConflictsOnly { // a member lists no conflict for it either
 		r.record = causal.Record{}
 	}
-	if len(r.record.Versions)+len(r.record.Sums) >= s.q.SourcesMin(key) {
+	marks := func(v causal.Version) bool { return seal.MayMark(v.Value) }
+	if len(r.record.Versions)+len(r.record.Sums) >= s.q.SourcesMin(key) || slices.ContainsFunc(r.record.Versions, marks) {
 		s.rows = append(s.rows, r)
 	}
 	s.last, s.passed, s.bytes = key, s.passed+1, s.bytes+r.bytes()

@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/declared"
@@ -40,7 +41,8 @@ const (
 
 // Conflicts is the index of the records that have one (R26). Edits are applied without reading
 // their records, so one goroutine keeps it afterwards: it reads the suspects at once, and sweeps
-// the whole store for the rest. A document that lacks a required field is listed too. See journal/conflict-index.md.
+// the whole store for the rest. A document that is amended, or lacks a required field, is listed too.
+// See journal/conflict-index.md.
 type Conflicts struct {
 	eng      *engine.Engine
 	db       *kv.DB
@@ -49,6 +51,8 @@ type Conflicts struct {
 	view     *declared.View[*required.Fields]
 	count    atomic.Int64
 	counted  atomic.Bool
+	// anySeal says that the store may have one. Until then no record with one value need be decoded.
+	anySeal  atomic.Bool
 	required atomic.Pointer[required.Fields] // as of the last look at the suspects. A state delta reads it too
 
 	mu sync.Mutex // is taken after the write lock
@@ -332,6 +336,9 @@ func (c *Conflicts) followSchemas() error {
 
 // check makes the table right for some keys. An edit that changes one meanwhile is noticed on its own account.
 func (c *Conflicts) check(keys []string) error {
+	if slices.ContainsFunc(keys, document.IsKey) {
+		c.lookForSeals()
+	}
 	for keys := range slices.Chunk(keys, engine.TrimBatch) {
 		changed := map[string]bool{}
 		for _, key := range keys {
@@ -383,17 +390,41 @@ func (c *Conflicts) conflicted(key string, record store.Record) (has bool, err e
 		}
 	}
 	names := c.required.Load().Of(key)
-	err, has = versions.Err(), values > 1 && !roster.Reserved(key)
-	if has && document.IsKey(key) || err == nil && values > 0 && len(names) > 0 {
+	err, has = versions.Err(), values > 1 && !roster.Reserved(key) && !seal.IsKey(key)
+	if has && document.IsKey(key) || err == nil && values > 0 && (len(names) > 0 || c.mayBeSealed(key, record)) {
 		has = false
 		err = c.db.Merge(c.eng.Context(), key, record, func(doc *document.Document) {
-			has = doc.Conflicted() || len(names) > 0 && len(doc.View().Missing(names)) > 0
+			if has = doc.Conflicted(); !has && (len(names) > 0 || doc.Sealed()) {
+				v := doc.View()
+				has = seal.Amended(v) || len(v.Missing(names)) > 0
+			}
 		})
 	}
 	if store.IsHole(err) || errors.Is(err, envelope.ErrUndecodable) || errors.Is(err, engine.ErrDamaged) || errors.Is(err, codec.ErrMalformed) {
 		return false, nil
 	}
 	return has, err
+}
+
+// mayBeSealed is for a record with one value. That is all that an unseen delete leaves of a sealed document.
+func (c *Conflicts) mayBeSealed(key string, record store.Record) bool {
+	if !c.anySeal.Load() || !document.IsKey(key) {
+		return false
+	}
+	whole, narrow := record.Narrow()
+	return !narrow || c.db.MayBeSealed(key, whole)
+}
+
+// lookForSeals sets anySeal. A first seal that comes after the look is noticed as an edit, or else its state
+// delta owes a sweep.
+func (c *Conflicts) lookForSeals() {
+	if c.anySeal.Load() {
+		return
+	}
+	now := c.eng.Store().Moment()
+	seals := now.List(kv.Query{Prefix: seal.Prefix}.Keys(), false, func() {})
+	found := seals.Valid()
+	c.anySeal.Store(errors.Join(seals.Close(), now.Close()) != nil || found) // a hole may hide one
 }
 
 // step takes a sweep some way further, if there is one, and reports whether there is more to do.
@@ -463,6 +494,7 @@ func editedSince(r *causal.Record, clock causal.Clock) bool {
 // It passes over the narrow records that are not wanted.
 func (c *Conflicts) search(from string, wanted func(*causal.Record) bool) (keys map[string]bool, next string, err error) {
 	keys = map[string]bool{}
+	c.lookForSeals()
 	records, worked := c.eng.Store().SoundRecords(from), c.work()
 	var whole causal.Record
 	for read, tired := 1, false; records.Valid() && err == nil; records.Next() {
@@ -473,7 +505,8 @@ func (c *Conflicts) search(from string, wanted func(*causal.Record) bool) (keys 
 		record := records.Peek()
 		var narrow bool
 		whole, narrow = record.Narrow()
-		listable := len(whole.Versions)+len(whole.Sums) > 1 || c.required.Load().Digest() != "" && len(c.required.Load().Of(records.Key())) > 0
+		listable := len(whole.Versions)+len(whole.Sums) > 1 || c.anySeal.Load() && document.IsKey(records.Key()) ||
+			c.required.Load().Digest() != "" && len(c.required.Load().Of(records.Key())) > 0
 		suspect := !narrow || listable && wanted(&whole)
 		if suspect {
 			var has bool

@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/envelope"
 	"depotledger.example/depot/internal/storage/wal"
@@ -244,7 +245,7 @@ func (p *pager) add(ctx context.Context, e *wal.Entry) error {
 	b, _ := causal.ParseBatch(e.Batch) // it was parsed on its way in
 	var wanted []int
 	for i, edit := range b.Edits {
-		written := !roster.Reserved(edit.Key) && !fileref.IsKey(edit.Key) && edit.Making != causal.Unmaking
+		written := !roster.Reserved(edit.Key) && !fileref.IsKey(edit.Key) && !seal.IsKey(edit.Key) && edit.Making != causal.Unmaking
 		if key := strings.TrimPrefix(edit.Key, document.Prefix); written && strings.HasPrefix(key, p.Prefix) && (p.Within == nil || p.Within.Has(key)) {
 			wanted = append(wanted, i)
 		}

@@ -18,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
+	"depotledger.example/depot/internal/seal"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
 )
@@ -184,7 +185,7 @@ func (w *Watcher) follow(ctx context.Context) error {
 }
 
 func (w *Watcher) wants(key string) bool {
-	return strings.HasPrefix(key, w.prefix) && !roster.Reserved(key) && !fileref.IsKey(key) &&
+	return strings.HasPrefix(key, w.prefix) && !roster.Reserved(key) && !fileref.IsKey(key) && !seal.IsKey(key) &&
 		document.IsKey(key) == document.IsKey(w.prefix) && (w.within == nil || w.within.Has(key))
 }
 

@@ -26,6 +26,7 @@ import {
   within,
 } from "./record.js";
 import { refusal } from "./refusal.js";
+import { checkSeal } from "./seal.js";
 import { etagOf } from "./show.js";
 import { thin } from "./thin.js";
 
@@ -66,6 +67,7 @@ export function judge(
   const standIns = new Set(context?.standIns);
   if (merged) {
     const fields = parsePatch((value as string | undefined) ?? "null");
+    checkSeal(key, merged, fields);
     const scope = new Scope(fields);
     checkStandIns(standIns, scope);
     const replaced = context ? offsetsOf(context, scope, before, signature.label) : [];

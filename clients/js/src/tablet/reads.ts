@@ -29,7 +29,7 @@ export interface Space<T extends Document | Item> {
 export const documents: Space<Document> = {
   start: docPrefix,
   show: (presenter, { key, record }) => presenter.document(key, record),
-  conflicted: ({ conflicts }) => conflicts.length > 0,
+  conflicted: ({ conflicts, amended }) => conflicts.length > 0 || amended === true,
 };
 
 export const values: Space<Item> = {

@@ -6,6 +6,7 @@ const statuses = {
   bad_request: 400,
   not_a_counter: 409,
   not_comparable: 409,
+  sealed: 409,
   too_many_siblings: 409,
   precondition_failed: 412,
   too_large: 413,

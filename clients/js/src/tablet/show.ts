@@ -7,6 +7,7 @@ import { checkReadable } from "./markers.js";
 import { Merged, type Source } from "./merge.js";
 import { canonical } from "./order.js";
 import { clientKey, nameOf, type Stored, spell, type Version } from "./record.js";
+import { standingOf } from "./seal.js";
 
 /**
  * Returns a record's tag, or undefined if it shows nothing. The tag stays the same when a pending write is made.
@@ -48,6 +49,7 @@ export class Presenter {
       etag: etagOf(record, merged),
       doc,
       conflicts,
+      ...standingOf(merged),
     });
   }
 

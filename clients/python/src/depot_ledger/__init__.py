@@ -8,10 +8,11 @@ from .history import Coverage, Difference, Gap, HistoryPage, PastChange
 from .patch import inc, maximum, minimum
 from .queries import Group, Index
 from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Upload, Written
+from .seals import Seal
 
 __all__ = [
     "Change", "Changes", "Client", "Conflict", "Coverage", "DepotError", "Difference", "Document", "Event",
     "FieldValue", "Gap", "Group", "HistoryPage", "Index", "Item", "Op", "OutcomeUnknown", "PastChange", "Records",
     "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
-    "File", "FileItem", "FileReader", "Upload",
+    "File", "FileItem", "FileReader", "Seal", "Upload",
 ]

@@ -17,6 +17,7 @@ _CODES = """
     too_large unsupported_encoding not_held member_only idempotency_mismatch invalid context_required
     outcome_unknown internal compare_required behind home_unreachable syncing index_building overloaded damaged
     disk_full disk_failed undecodable upgrade_required no_keepers upload_mismatch bad_range file_unavailable
+    sealed
 """
 
 # The resources under /v1 whose answers need have no session. Each answer has one of these fields.

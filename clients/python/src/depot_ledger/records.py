@@ -69,6 +69,8 @@ class Document:
     etag: str = ""
     partial: bool = False  # concurrent patches have made it too large to read at once, and some of them are left out
     missing: tuple[str, ...] = ()  # the paths of the fields that its schemas require, and that it lacks
+    sealed: bool = False  # it has been signed, and its field _seal is the hash of what was
+    amended: bool = False  # an edit that the signer had not seen has changed it since
 
 
 @dataclass(frozen=True)
@@ -219,7 +221,8 @@ def parse_document(data: Json) -> Document:
         for c in data.get("conflicts") or []
     ]
     etag, partial, missing = data.get("etag", ""), data.get("partial", False), tuple(data.get("missing", ()))
-    return Document(data["key"], data.get("context", ""), data.get("doc"), conflicts, etag, partial, missing)
+    sealed, amended = data.get("sealed", False), data.get("amended", False)
+    return Document(data["key"], data.get("context", ""), data.get("doc"), conflicts, etag, partial, missing, sealed, amended)
 
 
 def parse_written(data: Json, copies: int) -> Written:
