@@ -48,4 +48,6 @@ Sealing, reading a sealed document, and a sweep of a large store that has seals 
 
 Five rules were broken by hand, and a test caught each: ignoring the context's bit, not waiting for increments, sweeping only records with two versions, honouring an edge's mark, and keeping a creator's context. The seeded test caught only the first, so the others have stories of their own.
 
-The recorder makes no seals, and no real edge of 3.0 has been played against one.
+An edge of 3.0 was played against a member once, with no test kept. Its patch was listed as an amendment, and its copy of a mark sealed nothing. Its delete, and its removal of `_seal`, each left the seal readable but out of force, and were not listed. The command of 3.0 does not know the code `sealed`, and reports the write as in doubt.
+
+The recorder makes no seals.
