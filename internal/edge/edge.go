@@ -90,8 +90,9 @@ func Open(opts Options) (*Edge, error) {
 	st, clock := e.store.State(), e.store.Clock() // before any pull
 	e.link = link.New(e.ctx, link.Options{
 		Parents: opts.Parents, Transport: opts.Transport, Random: opts.Random, Logger: opts.Logger,
-		Token:   func() string { return e.store.Grant().Token },
-		Address: st.Address, Parent: st.Parent, Policy: link.Policy{Revoked: st.Revoked, Declared: st.Declared},
+		Token:      func() string { return e.store.Grant().Token },
+		SavePolicy: e.savePolicy,
+		Address:    st.Address, Parent: st.Parent, Policy: link.Policy{Revoked: st.Revoked, Declared: st.Declared},
 	})
 	e.link.Calendar.Hear(e.store.LastAlive())
 	e.Reader, e.spares = view.NewReader(e.ctx, e.store, e.link, opts.Memory), local.NewSpares(e.store)

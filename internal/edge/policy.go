@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -44,6 +45,14 @@ func (e *Edge) keepPolicy() {
 	}
 }
 
+// savePolicy also waits for the sync of a save that another call has begun.
+func (e *Edge) savePolicy(ctx context.Context) error {
+	if err := e.puller.SavePolicy(ctx); err != nil {
+		return err
+	}
+	return e.store.Sync(ctx)
+}
+
 // Now returns the time by which tokens expire.
 func (e *Edge) Now() time.Time {
 	now, _ := e.link.Calendar.Correct(e.opts.WallClock())
@@ -51,7 +60,7 @@ func (e *Edge) Now() time.Time {
 }
 
 // Revoked reports whether a parent has said that a token is revoked.
-func (e *Edge) Revoked(tokenID string) bool { return e.link.Policy().Revoked[tokenID] }
+func (e *Edge) Revoked(tokenID string) bool { return e.link.InForce().Revoked[tokenID] }
 
 // Declared is LastDeclared, once the edge has heard from a parent.
 func (e *Edge) Declared(context.Context) (*declared.Snapshot, error) {
@@ -62,4 +71,6 @@ func (e *Edge) Declared(context.Context) (*declared.Snapshot, error) {
 }
 
 // LastDeclared returns the roles, issuers and schemas that a parent last sent.
-func (e *Edge) LastDeclared() *declared.Snapshot { return e.link.LastDeclared() }
+func (e *Edge) LastDeclared() *declared.Snapshot {
+	return cmp.Or(e.link.InForce().Declared, declared.None)
+}

@@ -35,6 +35,8 @@ type Options struct {
 	Token     func() string // the present sync token
 	Random    func() uint64
 	Logger    *slog.Logger
+	// SavePolicy makes the link's Policy durable.
+	SavePolicy func(context.Context) error
 
 	// Address is where the view was installed from, and Parent the member there.
 	Address string
@@ -58,6 +60,7 @@ type Link struct {
 	opts    Options
 	hearing context.Context        // lasts greetingWait at most
 	policy  atomic.Pointer[Policy] // changes with mu, and is read without
+	inForce atomic.Pointer[Policy] // the same
 
 	mu        sync.Mutex
 	now       State
@@ -85,6 +88,7 @@ func New(ctx context.Context, opts Options) *Link {
 	l.members = map[string]causal.MemberID{}
 	l.transport = opts.Transport
 	l.policy.Store(&opts.Policy)
+	l.inForce.Store(&opts.Policy)
 	l.Greeting, l.EndGreeting = context.WithCancel(ctx)
 	l.hearing, l.EndHearing = context.WithTimeout(ctx, greetingWait)
 	if l.now.Address = opts.Parents[0]; slices.Contains(opts.Parents, opts.Address) {

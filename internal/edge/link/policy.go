@@ -9,28 +9,50 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/system/declared"
 )
 
-// A Policy is the revocations and declarations that parents have sent. It holds from the moment that it comes, even if
-// the disk cannot keep it.
+// saveWait bounds how long a new policy waits for the disk.
+const saveWait = time.Second
+
+// A Policy is the revocations and declarations that parents have sent. It comes into force once it is on the disk, so
+// that no crash allows what has been refused. If the disk cannot keep it, it holds all the same.
 type Policy struct {
 	Revoked  map[string]bool
 	Declared *declared.Snapshot
+
+	changes int // since the start
 }
 
-// Adopt takes in a parent's word. Revocations are permanent, so a parent that is behind takes none away. Its
-// declarations are later only than those with the digest over, and so replace no others. It returns the digest of those
-// that the parent has.
-func (l *Link) Adopt(revoked []string, declarations []byte, over string) (digest string, _ error) {
+// Adopt takes in a parent's word, and returns once that is in force. Revocations are permanent, so a parent that is
+// behind takes none away. Its declarations are later only than those with the digest over, and so replace no others.
+// It returns the digest of those that the parent has.
+func (l *Link) Adopt(ctx context.Context, revoked []string, declarations []byte, over string) (digest string, _ error) {
+	digest, err := l.hear(revoked, declarations, over)
+	if heard := l.policy.Load(); heard.changes > l.inForce.Load().changes {
+		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), saveWait)
+		defer cancel()
+		_ = l.opts.SavePolicy(brief) // the edge tries again
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if heard.changes > l.inForce.Load().changes {
+			l.inForce.Store(heard)
+		}
+	}
+	return digest, err
+}
+
+func (l *Link) hear(revoked []string, declarations []byte, over string) (digest string, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	next := *l.policy.Load()
 	defer l.policy.Store(&next)
 	if slices.ContainsFunc(revoked, func(id string) bool { return !next.Revoked[id] }) {
 		next.Revoked = maps.Collect(maps.All(next.Revoked))
+		next.changes++
 		for _, id := range revoked {
 			next.Revoked[id] = true
 		}
@@ -43,6 +65,7 @@ func (l *Link) Adopt(revoked []string, declarations []byte, over string) (digest
 		return over, fmt.Errorf("read the parent's declarations: %w", err)
 	} else if l.LastDeclared().Digest() == over {
 		next.Declared = sent
+		next.changes++
 	}
 	return sent.Digest(), nil
 }
@@ -81,7 +104,7 @@ func (l *Link) AskPolicy(ctx context.Context, address string, known wire.Known) 
 	text, err := io.ReadAll(io.LimitReader(answer, wire.RequestBytesMax))
 	if err = cmp.Or(err, json.Unmarshal(text, &said)); err == nil {
 		l.noteMember(address, said.Member)
-		_, err = l.Adopt(said.Revoked, said.Declared, known.Declared.Digest)
+		_, err = l.Adopt(ctx, said.Revoked, said.Declared, known.Declared.Digest)
 	}
 	return said, err
 }
@@ -91,5 +114,8 @@ func (l *Link) LastDeclared() *declared.Snapshot {
 	return cmp.Or(l.policy.Load().Declared, declared.None)
 }
 
-// Policy returns the present one, which must not be changed.
+// Policy returns the latest that has been heard, which must not be changed.
 func (l *Link) Policy() *Policy { return l.policy.Load() }
+
+// InForce returns the policy by which to answer clients, which must not be changed.
+func (l *Link) InForce() *Policy { return l.inForce.Load() }

@@ -186,7 +186,7 @@ func (p *pull) greet(hello wire.Hello) error {
 	if hello.Edge != p.Store.Name || hello.Parent == 0 {
 		return fmt.Errorf("the parent takes this edge for %q", hello.Edge)
 	}
-	declarations, err := p.Link.Adopt(hello.Revoked, hello.Declared, p.declared)
+	declarations, err := p.Link.Adopt(p.ctx, hello.Revoked, hello.Declared, p.declared)
 	if p.declared = declarations; err != nil {
 		return err
 	} else if hello.Declared != nil && declarations != p.Link.LastDeclared().Digest() { // others have come meanwhile, and may be later or not

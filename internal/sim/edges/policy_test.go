@@ -91,6 +91,33 @@ func TestARevocationReachesAnEdgeInEveryState(t *testing.T) {
 	}
 }
 
+// As it starts, the edge hears the policy from the parent that it does not pull from.
+func TestWhatAnEdgeHasRefusedOnceItRefusesAfterAPowerCut(t *testing.T) {
+	story(t, func(y yard) {
+		y.grant(y.c, "wagon/")
+		y.settle()
+		thief, revoke := y.leak()
+		fitter := y.fitterAtQuarry()
+		y.quarry.Reach()
+		revoke(y.c)
+		y.grant(y.c, "stock/")
+		y.Rounds(3)
+		fitter.get(wagon)
+
+		y.quarry.Line.Refuse(wire.PullPath)
+		y.quarry.Reach(y.a, y.b)
+		y.quarry.Restart()
+		y.Rounds(1)
+		for range 2 {
+			thief.refused(client.ErrUnauthenticated)(thief.Get(thief.ctx, wagon))
+			fitter.refused(client.ErrForbidden)(fitter.Get(fitter.ctx, wagon))
+			y.quarry.Reach()
+			y.quarry.PowerCut(0)
+			y.quarry.Start()
+		}
+	})
+}
+
 func TestABacklogCrossesALineThatEndsEveryLargeRequest(t *testing.T) {
 	story(t, func(y yard) {
 		y.quarry.Reach()
