@@ -51,7 +51,7 @@ var layers = [][]string{
 	{"codec", "keyset", "signal", "mtu", "prefetch", "node/health", "auth/token", "storage/vfs", "schema"},
 	{"files/fileref", "files/pacer", "budget", "fanout", "timegap", "lifecycle"},
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
-	{"format", "causal/abridge", "peercall", "files/shelf"},
+	{"format", "causal/abridge", "peercall", "files/shelf", "edge/tunnel"},
 	{"frame", "packed", "storage/sstable", "document", "storage/envelope"},
 	{"storage/lsm", "storage/wide", "view/selector", "edge/wire", "seal"},
 	{"archive/table", "storage/merge", "edge/outbox"},

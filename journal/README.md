@@ -249,6 +249,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Refuse at once a call that would wait too long](shed-calls.md) | 2027-01-10 | In force |
 | [Keep what was signed beside its document, and let unseen edits amend it](seals.md) | 2027-01-10 | In force |
 | [Spread a file's record to all, and its bytes to a few](files.md) | 2027-01-10 | In force |
+| [Let an edge deal with the keepers, through its parent](files-at-edges.md) | 2027-01-10 | In force |
 | [Remember the ranges in which lists found only deleted keys](dead-ranges.md) | 2027-01-10 | In force |
 | [Avoid as a relay a neighbour that keeps failing](flapping.md) | 2027-01-10 | In force |
 | [Send a large value on one link at a time](large-values.md) | 2027-01-10 | In force |

@@ -72,7 +72,3 @@ Each chunk is received into a new buffer, so garbage is the likely cause.
 - Keepers that were changed and changed back within a round left a copy in the wrong place until the daily walk. Whatever reads the rules now reports a change.
 - An upload that was damaged on the disk was saved, and could never be read. A save now reads it again, while its sender still has a good copy.
 - `--accept-stale-data` after a restore did not begin the wait of deleted files again.
-
-## Left for edges
-
-`internal/files` sees its site only through `files.Ledger` and `peercall.Network`. An edge needs those two over its parent's HTTP calls, and a way to have the parent judge F5.

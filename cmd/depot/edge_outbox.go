@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -16,12 +15,13 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/storage/vfs"
 )
 
 type edgeOutboxCmd struct {
 	Dir    target.MemberDir `env:"DEPOT_DIR" required:"" placeholder:"DIR/NAME" predictor:"dir" help:"The edge's folder."`
-	Export string           `placeholder:"FILE" predictor:"file" help:"Save every write, with its value, as JSON lines."`
+	Export string           `placeholder:"FILE" predictor:"file" help:"Save every write, with its value, as JSON lines, and unsent files in FILE.files."`
 	// Unblock ends a wait that would otherwise last for ever. It is off since the awaited write usually comes. Give it when
 	// another edge's disk has died with its home's. There is no gain to measure; see journal/edge-process.md.
 	Unblock bool `help:"Let the writes that are here now go, though they wait for another edge's that have been lost."`
@@ -56,11 +56,12 @@ type outboxWrite struct {
 	Binary []byte          `json:"value_base64,omitempty"`
 	Patch  json.RawMessage `json:"patch,omitempty"`
 	Sums   json.RawMessage `json:"sums,omitempty"`
+	File   *outboxFile     `json:"file,omitempty"`
 }
 
 func newOutboxWrite(entry edge.Entry, w wire.Write) outboxWrite {
 	out := outboxWrite{Label: entry.Label.String(), State: "made", Home: entry.Home, Time: entry.Time.UTC(), Author: entry.Author}
-	if out.Key = strings.TrimPrefix(w.Key, document.Prefix); entry.Pending {
+	if out.Key = wire.ClientKey(w.Key); entry.Pending {
 		out.State = "pending"
 	} else if entry.SetAside {
 		out.State = "set_aside"
@@ -70,6 +71,10 @@ func newOutboxWrite(entry edge.Entry, w wire.Write) outboxWrite {
 		out.Op = "delete_doc"
 	case isDocument:
 		out.Op, out.Patch = "patch", w.Value
+	case fileref.IsKey(w.Key) && w.Delete:
+		out.Op = "delete_file"
+	case fileref.IsKey(w.Key):
+		out.Op, out.File = "put_file", newOutboxFile(w.Value)
 	case w.Delete:
 		out.Op = "delete"
 	case utf8.Valid(w.Value):
@@ -107,6 +112,9 @@ func (c *edgeOutboxCmd) Run(t *terminal.Terminal) error {
 	}
 	if tally.orphans > 0 {
 		t.Notef("%s kept that the members no longer have", display.Count(tally.orphans, "write"))
+	}
+	if err := c.exportFiles(t); err != nil {
+		tally.unreadable = append(tally.unreadable, err)
 	}
 	if c.SetAside {
 		if err := outbox.SetAside(); err != nil {

@@ -41,6 +41,7 @@ type edgeServeCmd struct {
 	LogLimit    byteSize `env:"DEPOT_LOG_LIMIT" default:"64MiB" help:"Disk for recent changes, from which watches resume."`
 	Memory      byteSize `env:"DEPOT_MEMORY" default:"64MiB" help:"The budget for caches and buffers."`
 	MaxSiblings int      `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
+	fileOptions
 	// AcceptStaleData ends a wait that lasts as long as the link is down. It is off since the edge may then show deleted records, and miss its
 	// own writes. Turn it on for one start, when the folder was moved and is not old. There is no gain to measure; see journal/restored-edges.md.
 	AcceptStaleData bool `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from a copied data folder without waiting for a parent: clients may see records go back in time."`
@@ -69,7 +70,7 @@ func (c *edgeServeCmd) Validate() error {
 func (c *edgeServeCmd) options() edge.Options {
 	return edge.Options{
 		Dir: c.Dir.Data(), Parents: c.Parent, Memory: int64(c.Memory), LogLimit: int64(c.LogLimit), MaxSiblings: c.MaxSiblings, Version: version(),
-		AcceptStaleData: c.AcceptStaleData,
+		AcceptStaleData: c.AcceptStaleData, PinFiles: c.PinFiles, FileCache: int64(c.FileCache),
 	}
 }
 

@@ -43,8 +43,7 @@ type serveCmd struct {
 	Linger      time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
 	Neighbours  int           `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
 	RepairRate  byteSize      `env:"DEPOT_REPAIR_RATE" default:"128MiB" help:"The most bytes a second that may go to peers that are catching up."`
-	PinFiles    []string      `env:"DEPOT_PIN_FILES" placeholder:"PREFIX" help:"Fetch the files under these prefixes ahead of need, so that they can be read with no link."`
-	FileCache   sizeOrNone    `env:"DEPOT_FILE_CACHE" default:"1GiB" help:"Disk for other files that have been saved or read here. 0 keeps none."`
+	fileOptions
 	// AcceptStaleData ends a wait that lasts as long as another depot's outage; the time gained was not measured. It is off since the member may
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
 	// journal/bugs/bug-p13-refill-without-its-write.md.
@@ -177,4 +176,10 @@ func startUnlessStopped[T io.Closer](ctx context.Context, start func() (T, error
 	case <-ctx.Done():
 		return none, context.Cause(ctx)
 	}
+}
+
+// fileOptions are those of a member and of an edge.
+type fileOptions struct {
+	PinFiles  []string   `env:"DEPOT_PIN_FILES" placeholder:"PREFIX" help:"Fetch the files under these prefixes ahead of need, so that they can be read with no link."`
+	FileCache sizeOrNone `env:"DEPOT_FILE_CACHE" default:"1GiB" help:"Disk for other files that have been saved or read here. 0 keeps none."`
 }

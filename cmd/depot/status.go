@@ -55,12 +55,7 @@ func printFigures(t *terminal.Terminal, s client.Status) error {
 	if s.UnsharedEdits > 0 {
 		row("unsent", "%s may be on this disk alone: no member in reach is known to hold a copy", display.Count(s.UnsharedEdits, "edit"))
 	}
-	if s.UnsentFiles > 0 {
-		row("unsent", "%s may be on this disk alone: not every keeper is known to hold a copy", display.Count(s.UnsentFiles, "file"))
-	}
-	if s.FilesShort > 0 {
-		row("short of", "%s that it is to hold", display.Count(s.FilesShort, "file"))
-	}
+	printFiles(row, s)
 	row("lag", "%s, the worst of late", display.Span(s.PropagationLagSeconds))
 	row("clock", "%s", s.ClockDigest)
 	row("records", "%s, of which %s is still to be flushed from the log", display.Size(s.StoreBytes+s.UnflushedBytes), display.Size(s.UnflushedBytes))
@@ -93,6 +88,15 @@ func printFigures(t *terminal.Terminal, s client.Status) error {
 	return table.Flush()
 }
 
+func printFiles(row func(name, format string, args ...any), s client.Status) {
+	if s.UnsentFiles > 0 {
+		row("unsent", "%s may be on this disk alone: not every keeper is known to hold a copy", display.Count(s.UnsentFiles, "file"))
+	}
+	if s.FilesShort > 0 {
+		row("short of", "%s that it is to hold", display.Count(s.FilesShort, "file"))
+	}
+}
+
 func printEdge(row func(name, format string, args ...any), s client.Status) {
 	e, n := s.Edge, humanize.Comma
 	switch row("holds", "%q", e.Prefixes); {
@@ -107,6 +111,7 @@ func printEdge(row func(name, format string, args ...any), s client.Status) {
 	if row("outbox", "%s pending, of %s kept", n(e.Pending), n(e.Outbox)); e.Pending > 0 {
 		row("oldest", "pending for %s", display.Span(e.OldestPendingSeconds))
 	}
+	printFiles(row, s)
 	row("edits", "since starting, %s written here and %s received", n(s.EditsWritten), n(s.EditsDelivered))
 	row("disk", "%s of store, %s of log, %s free", display.Size(s.StoreBytes), display.Size(s.LogBytes), display.Size(s.DiskFreeBytes))
 	row("traffic", "%s sent, %s received", display.Size(s.PeerBytesSent), display.Size(s.PeerBytesReceived))

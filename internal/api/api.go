@@ -31,7 +31,6 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/parent"
-	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -63,8 +62,6 @@ type Node interface {
 	Delivered() causal.Cover
 	InTouchAt() time.Time
 	Parent() *parent.Parent
-	Files() *files.Site
-	AdmitFile(ctx context.Context, key string) error
 	Withdrawn() bool
 	Status() node.Status
 	Leaving(name string) bool
@@ -133,6 +130,7 @@ type server struct {
 	polls     *admission.Budget    // calls that wait for the feed
 	pulls     *admission.Budget
 	pushes    *admission.Budget
+	relays    *admission.Budget // edges' calls for files
 	backups   *admission.Budget
 	awaiting  *admission.Budget // writes that wait for copies
 
@@ -172,6 +170,7 @@ func newServer(backend Backend, id Credentials, opts Options, sources metrics.So
 		polls:     admission.NewBudget(l.streams),
 		pulls:     admission.NewBudget(l.streams),
 		pushes:    admission.NewBudget(l.streams),
+		relays:    admission.NewBudget(l.writes),
 		backups:   admission.NewBudget(1),
 		awaiting:  admission.NewBudget(int64(l.writes)),
 

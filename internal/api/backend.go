@@ -7,6 +7,7 @@ import (
 	"depotledger.example/depot/internal/auth/signed"
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -21,6 +22,8 @@ type Keys interface {
 	Write(ctx context.Context, after replica.Session, r replica.Request) ([]replica.Result, replica.Session, error)
 	Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error)
 	CheckSession(replica.Session) error
+	Files() *files.Site
+	AdmitFile(ctx context.Context, key string) error
 
 	Behind() (time.Duration, bool)
 	Ready() bool
@@ -40,6 +43,10 @@ type Backend interface {
 	Follow(ctx context.Context, after replica.Session, prefix string, from replica.Session, noContexts bool) (Watcher, replica.Session, error)
 	// WrittenAt names the site that accepted a version from its client.
 	WrittenAt(*causal.Version) string
+	// RenewSession is CheckSession, and returns the present moment.
+	RenewSession(replica.Session) (replica.Session, error)
+	// Require passes a feature of level 4.
+	Require(feature string) error
 	// StatusDocument returns the answer to /v1/status.
 	StatusDocument() any
 }
@@ -75,6 +82,15 @@ func (m member) Follow(ctx context.Context, after replica.Session, prefix string
 }
 
 func (m member) WrittenAt(v *causal.Version) string { return m.MemberName(v.Dot.Origin.Member()) }
+
+func (m member) RenewSession(after replica.Session) (replica.Session, error) {
+	if err := m.CheckSession(after); err != nil {
+		return replica.Session{}, err
+	}
+	return m.Replica().Session(), nil
+}
+
+func (m member) Require(feature string) error { return m.Replica().Format().Require(feature) }
 
 func (m member) StatusDocument() any {
 	status := m.Status()

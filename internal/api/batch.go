@@ -93,8 +93,6 @@ func (c writeCall) checkOp(given batchOp) (replica.Op, error) {
 	kind, known := opKinds[given.Op]
 	if !known {
 		return replica.Op{}, badRequest.with(`op must be "put", "delete", "patch", "delete_doc", "put_file" or "delete_file"`)
-	} else if kind.space == fileRecords && c.node == nil {
-		return replica.Op{}, needsMember("files")
 	}
 	cond, err := given.condition()
 	if err != nil {

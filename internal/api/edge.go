@@ -44,6 +44,9 @@ func (e edgeSite) status() (node.Status, edge.SyncStatus) {
 		DiskFreeBytes: s.DiskFreeBytes,
 		Damage:        node.DamageStatus{Found: s.Damage.Found, Ranges: s.Damage.Ranges},
 
+		UnsentFiles: s.Files.Unsent.Count, FilesShort: s.Files.Short.Count,
+		FileBytesSent: s.Files.Sent, FileBytesReceived: s.Files.Received,
+
 		Conflicts: s.Conflicts, ConflictsLagSeconds: s.ConflictsLag.Seconds(), Conditions: s.Conditions,
 		SiblingLimits: node.SiblingLimits{Count: s.SiblingsMax, Bytes: s.SiblingBytesMax},
 	}

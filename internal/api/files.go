@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/auth/token"
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/replica"
@@ -37,6 +38,8 @@ func fileRoutes() []route {
 		{method: "PUT", path: uploadPath, right: token.Create, handle: (*call).putUpload, query: terms{"for"},
 			headers: terms{contentRangeHeader}},
 		{method: "DELETE", path: uploadPath, right: token.Create, handle: (*call).deleteUpload},
+
+		{method: "POST", path: wire.FilesPath, right: token.Sync, handle: (*call).relayFiles, query: terms{"member"}},
 
 		{method: "GET", path: "/v1/held-files", right: token.Admin, handle: admin(adminCall.listHeld),
 			query: terms{"state", "prefix", "after", "limit"}},
@@ -69,19 +72,20 @@ func (c *call) getFile() error {
 		return err
 	}
 	item.Close() // before a download that may take hours
-	content, err := c.node.Files().Read(c.r.Context(), c.subject, version)
+	content, err := c.backend.Files().Read(c.r.Context(), c.subject, version)
 	if err != nil {
 		return err
 	}
 	return c.download(content, func() error { return c.checkKey(c.subject, token.Read) })
 }
 
-// renewSession gives a session to an answer that reads no record, if this member is current and holds the client's.
+// renewSession gives a session to an answer that reads no record, if this site is current and holds the client's.
 // Clients tell a member's answer from a proxy's by that.
 func (c *call) renewSession() error {
 	after, err := c.session()
-	if err = cmp.Or(err, c.backend.CheckSession(after), c.checkCurrent()); err == nil {
-		c.setSession(c.node.Replica().Session())
+	now, lost := c.backend.RenewSession(after)
+	if err = cmp.Or(err, lost, c.checkCurrent()); err == nil {
+		c.setSession(now)
 	}
 	return err
 }
@@ -156,7 +160,7 @@ func (a *answer) fileSibling(it replica.Item, nth int, v *causal.Version) {
 		a.abort(err)
 	}
 	a.raw("{").dot(v.Dot).raw(`,"id":"`).raw(ref.ID.String()).raw(`"`).fileSum(ref).raw(`,"type":`).quote(ref.Type)
-	a.raw(`,"here":`).raw(strconv.FormatBool(a.node.Files().Here(strings.TrimPrefix(it.Key, fileref.Prefix), ref.ID)))
+	a.raw(`,"here":`).raw(strconv.FormatBool(a.backend.Files().Here(strings.TrimPrefix(it.Key, fileref.Prefix), ref.ID)))
 	if siblings := it.Values(); siblings == 1 && !a.noContexts {
 		a.raw(",").context(it.Key, it.Context)
 	} else if siblings <= ownContextsMax && !a.noContexts {

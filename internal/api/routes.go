@@ -109,9 +109,9 @@ var routes = slices.Concat([]route{
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {
 	switch rt.path {
-	case keyPath, docPath, readPath, validatePath, "/v1/batch":
+	case keyPath, docPath, filePath, uploadPath, readPath, validatePath, "/v1/batch":
 		return true
-	case "/v1/kv", "/v1/docs", "/v1/watch", "/v1/status", "/v1/members":
+	case "/v1/kv", "/v1/docs", "/v1/files", "/v1/watch", "/v1/status", "/v1/members":
 		return rt.method == http.MethodGet
 	}
 	return !strings.HasPrefix(rt.path, "/v1/")

@@ -43,13 +43,13 @@ func (c writeCall) putFile() error {
 	file := &pendingFile{key: c.subject}
 	if file.mediaType, err = fileref.CheckType(c.r.Header.Get("Content-Type")); err != nil {
 		return err
-	} else if err := c.node.AdmitFile(c.deadlines.next(), c.subject); err != nil {
+	} else if err := c.backend.AdmitFile(c.deadlines.next(), c.subject); err != nil {
 		return err
 	}
 	body, err := c.streamBody(func() error { return c.checkKey(c.subject, token.Create) })
 	if err != nil {
 		return err
-	} else if file.draft, err = c.node.Files().Store.NewDraft(max(c.r.ContentLength, 0)); err != nil {
+	} else if file.draft, err = c.backend.Files().Store.NewDraft(max(c.r.ContentLength, 0)); err != nil {
 		return err
 	}
 	defer file.draft.Close()
@@ -130,13 +130,13 @@ func (c writeCall) saveWithFiles(after replica.Session, request replica.Request)
 
 // beginFile makes an op's bytes durable, and its value their record. done must be called, even after an error.
 func (c writeCall) beginFile(ctx context.Context, op *replica.Op) (done func(), err error) {
-	file, site := c.files[op.Key], c.node.Files()
+	file, site := c.files[op.Key], c.backend.Files()
 	var bytes files.Bytes = file.draft
 	var ref fileref.Ref
 	if done = func() {}; file.draft != nil {
 		ref = file.draft.Sum()
 	} else {
-		if err := c.node.AdmitFile(ctx, file.key); err != nil {
+		if err := c.backend.AdmitFile(ctx, file.key); err != nil {
 			return done, fmt.Errorf("%q: %w", file.key, err)
 		}
 		upload, err := site.Store.OpenUpload(ctx, c.uploadNamed(file.upload), false)
@@ -161,7 +161,7 @@ func (c writeCall) beginFile(ctx context.Context, op *replica.Op) (done func(), 
 // fileCopies returns the fewest disks that hold the bytes of any of the write's files, as soon as that is wanted.
 func (c writeCall) fileCopies(ctx context.Context, wanted, most int) int {
 	for _, file := range c.files {
-		most = min(most, c.node.Files().AwaitCopies(ctx, file.key, file.dot, wanted))
+		most = min(most, c.backend.Files().AwaitCopies(ctx, file.key, file.dot, wanted))
 	}
 	return most
 }

@@ -37,7 +37,7 @@ func (c *call) getUpload() error {
 	if err := cmp.Or(checkUploadName(c.subject), c.renewSession()); err != nil {
 		return err
 	}
-	progress, err := c.node.Files().Store.UploadProgress(c.uploadNamed(c.subject))
+	progress, err := c.backend.Files().Store.UploadProgress(c.uploadNamed(c.subject))
 	if err == nil {
 		c.sendProgress(progress)
 	}
@@ -61,11 +61,11 @@ func (c *call) putUpload() error {
 	piece, err := parseContentRange(c.r.Header[contentRangeHeader], c.r.ContentLength)
 	if err = cmp.Or(checkUploadName(c.subject), err, c.renewSession()); err != nil {
 		return err
-	} else if err := c.node.Replica().Format().Require("an upload"); err != nil {
+	} else if err := c.backend.Require("an upload"); err != nil {
 		return err
 	}
 	if key := c.parameters.Get("for"); c.parameters.Has("for") { // so that a refusal need not wait for the last byte
-		if err := cmp.Or(c.checkKey(key, token.Create), c.node.AdmitFile(c.deadlines.next(), key)); err != nil {
+		if err := cmp.Or(c.checkKey(key, token.Create), c.backend.AdmitFile(c.deadlines.next(), key)); err != nil {
 			return err
 		}
 	}
@@ -75,7 +75,7 @@ func (c *call) putUpload() error {
 	} else if piece.length != shelf.UnknownSize {
 		body = &exactBody{body, piece.length}
 	}
-	upload, err := c.node.Files().Store.OpenUpload(c.deadlines.next(), c.uploadNamed(c.subject), true)
+	upload, err := c.backend.Files().Store.OpenUpload(c.deadlines.next(), c.uploadNamed(c.subject), true)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (c *call) deleteUpload() error {
 	if err := cmp.Or(checkUploadName(c.subject), c.renewSession()); err != nil {
 		return err
 	}
-	upload, err := c.node.Files().Store.OpenUpload(c.deadlines.next(), c.uploadNamed(c.subject), false)
+	upload, err := c.backend.Files().Store.OpenUpload(c.deadlines.next(), c.uploadNamed(c.subject), false)
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (c writeCall) newOp(in space, key, context string, cond condition, deletes 
 		return op, err
 	}
 	if in == fileRecords { // even a delete, since release 3.0 would show its key in the feed
-		if err := c.node.Replica().Format().Require("a write of a file"); err != nil {
+		if err := c.backend.Require("a write of a file"); err != nil {
 			return op, err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/lab/shaper"
 )
 
 func (d *depot) keepFiles() {
@@ -87,4 +88,18 @@ func TestNothingInAFileRunsInTheConsole(t *testing.T) {
 	if evaluate[bool](b, `Boolean(window.ran || document.querySelector("main :is(img, iframe, object, canvas:not([hidden]))"))`) {
 		t.Error("a file has become part of the page")
 	}
+}
+
+func TestAFileIsSavedInAnEdgesConsoleWhileItsLineIsCut(t *testing.T) {
+	y := startQuarry(t, 1)
+	_, err := y.york.PutKeepers(t.Context(), client.Keepers{Name: "all", Members: []string{"york"}})
+	must(t, err)
+	_, err = y.york.PutFile(t.Context(), "wagon/7/first", strings.NewReader("first"), "text/plain", "")
+	must(t, err)
+	y.open(connect(t, y.quarry.URL, y.quarry.Token).console("view=files&prefix=wagon/7/"))
+	y.want(".keys b", "wagon/7/first")
+	y.quarry.Line.Isolate(shaper.Reset, 0)
+	y.pick("notes.txt", "text/plain", `"worn"`)
+	y.press("Save")
+	y.want(".keys b", "wagon/7/first", "wagon/7/notes.txt")
 }

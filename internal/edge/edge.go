@@ -27,6 +27,7 @@ import (
 	"depotledger.example/depot/internal/edge/link"
 	"depotledger.example/depot/internal/edge/local"
 	"depotledger.example/depot/internal/edge/view"
+	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/storage/vfs"
 	"depotledger.example/depot/internal/timegap"
 )
@@ -61,6 +62,7 @@ type Edge struct {
 	link   *link.Link
 	puller *view.Puller
 	pusher *pusher
+	files  *files.Site
 
 	ctx     context.Context // ends when the edge closes
 	stop    context.CancelFunc
@@ -96,11 +98,13 @@ func Open(opts Options) (*Edge, error) {
 	})
 	e.link.Calendar.Hear(e.store.LastAlive())
 	e.Reader, e.spares = view.NewReader(e.ctx, e.store, e.link, opts.Memory), local.NewSpares(e.store)
-	e.pusher = newPusher(e.store, e.link)
+	e.pusher, e.files = newPusher(e.store, e.link), e.newFiles()
 	e.puller = &view.Puller{
 		Store: e.store, Spares: e.spares, Link: e.link, WallClock: opts.WallClock,
-		Linked: e.pusher.noteLink, Installed: e.pusher.wake.Send,
+		Linked:    func() { e.pusher.noteLink(); e.files.Rerouted() },
+		Installed: func() { e.pusher.wake.Send(); e.files.Review() },
 	}
+	e.files.Start()
 	for _, work := range []func(){
 		func() { e.hearParents(clock) }, func() { e.link.Follow(e.ctx, e.puller.Pull) }, func() { e.pusher.run(e.ctx) },
 		func() { e.link.KeepReporting(e.ctx, e.report) }, e.keepPolicy, e.maintain, e.TakeCensuses,
@@ -114,6 +118,7 @@ func Open(opts Options) (*Edge, error) {
 func (e *Edge) Close() error {
 	e.stop()
 	e.store.Stop()
+	e.files.Close()
 	e.workers.Wait()
 	return e.store.Close()
 }

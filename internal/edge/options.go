@@ -27,6 +27,9 @@ type Options struct {
 	Memory      int64 // the budget for caches and buffers
 	LogLimit    int64 // disk for the write-ahead log, which is also how far behind a watch may fall
 	MaxSiblings int
+	// PinFiles are the prefixes whose files are fetched ahead of need. FileCache bounds the bytes of other files.
+	PinFiles  []string
+	FileCache int64
 	// AcceptStaleData has the edge answer from a folder that is a copy, without first catching up.
 	AcceptStaleData bool
 	Version         string

@@ -9,6 +9,7 @@ import (
 	"depotledger.example/depot/internal/edge/link"
 	"depotledger.example/depot/internal/edge/local"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/node/health"
 )
@@ -44,6 +45,8 @@ type Status struct {
 		Found  uint64
 		Ranges int // that cannot be read now
 	}
+
+	Files files.Status
 
 	Conflicts       int64
 	ConflictsLag    time.Duration
@@ -171,6 +174,10 @@ func (e *Edge) Status() Status {
 		viewHoles: len(e.store.ViewHoles()),
 		filling:   !s.Ready || !slices.Equal(local.Meet(s.Edge.Prefixes, st.Installed), s.Edge.Prefixes),
 	})
+	s.Files = e.files.Status()
+	s.Conditions = append(s.Conditions, health.EdgeFiles(health.Files{
+		Unsent: health.FileBacklog(s.Files.Unsent), Short: health.FileBacklog(s.Files.Short), NoRoom: s.Files.NoRoom,
+	}, e.store.Full())...)
 	if _, wrong := e.link.Calendar.Correct(e.opts.WallClock()); wrong {
 		s.Conditions = append(s.Conditions, health.ClockWrong)
 	}

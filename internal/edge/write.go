@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
@@ -201,7 +200,7 @@ func (d *draft) add(ctx context.Context, op kv.Op) (kv.Result, error) {
 		return kv.Result{}, fmt.Errorf(
 			"%q: %w: with all that they replace, these writes are over %d bytes; send fewer at once",
 
-			strings.TrimPrefix(op.Key, document.Prefix), document.ErrTooLarge, operationBytesMax)
+			wire.ClientKey(op.Key), document.ErrTooLarge, operationBytesMax)
 	}
 	d.op.Writes, d.tx.Changed = append(d.op.Writes, w), append(d.tx.Changed, op.Key)
 	d.tx.PutOverlay(op.Key, l.Then(label, w, shown, d.streams))

@@ -18,7 +18,11 @@ import (
 
 // answer serves another site's call until that hangs up.
 func (s *Site) answer(ctx context.Context, conn peercall.Conn) error {
-	c := newSession(ctx)
+	return s.answerOn(ctx, conn, s.sessions.lineTo(conn.Peer()))
+}
+
+func (s *Site) answerOn(ctx context.Context, conn peercall.Conn, line *pacer.Line) error {
+	c := newSession(ctx, line)
 	c.conn = conn
 	defer context.AfterFunc(s.ctx, c.hangUp)()
 	var reader sync.WaitGroup
@@ -80,10 +84,12 @@ func (s *Site) answerGet(c *session, body []byte, needsTurn bool) error {
 		return c.send(refusedLack.encode())
 	}
 	defer held.Close()
-	if g.unhurried && held.On == shelf.Unsent && s.willOffer(c, g.Label) {
+	if label, _, err := held.Header(); err == nil && label != g.Label { // or a sound copy would be taken for damaged
+		return c.send(refusedLack.encode())
+	} else if g.unhurried && held.On == shelf.Unsent && s.willOffer(c, g.Label) {
 		return c.send(refusedBusy.encode())
 	}
-	flow := s.sessions.lineTo(c.conn.Peer()).Begin(time.Now())
+	flow := c.line.Begin(time.Now())
 	defer flow.End()
 	c.flow.Store(flow)
 	damage := s.sendPieces(c, held, g)

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/files/keepers"
 	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/signal"
@@ -35,7 +34,7 @@ type collector struct {
 	mu sync.Mutex
 	// waiting has the copies that passed the first step when the site had no more than the edits in seenIn.
 	waiting map[shelf.Name]bool
-	seenIn  causal.Clock
+	seenIn  Edits
 }
 
 // A verdict is the next step for one copy.
@@ -108,8 +107,9 @@ func (c *collector) look(rules keepers.Rules) (failed error) {
 		return err
 	}
 	c.mu.Lock()
-	stable := s.Ledger.Stable(c.seenIn)
+	seenIn, awaited := c.seenIn, len(c.waiting) > 0
 	c.mu.Unlock()
+	stable := awaited && seenIn.Stable(s.ctx)
 	wentBackAt, next := s.state.wentBackAt(), map[shelf.Name]bool{}
 	for shard := 0; shard < shelf.Shards && s.ctx.Err() == nil; shard++ {
 		names, err := s.Store.Names(shelf.Deleted, shard)
@@ -128,13 +128,13 @@ func (c *collector) look(rules keepers.Rules) (failed error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err == nil && (stable || len(c.waiting) == 0) && wentBackAt == s.state.wentBackAt() {
-		c.waiting, c.seenIn = next, had.Clock
+		c.waiting, c.seenIn = next, had
 	}
 	return errors.Join(failed, err)
 }
 
 // judge reports whether the copy awaits stability.
-func (c *collector) judge(name shelf.Name, rules keepers.Rules, had causal.Cover, stable bool) (bool, error) {
+func (c *collector) judge(name shelf.Name, rules keepers.Rules, had Edits, stable bool) (bool, error) {
 	s := c.site
 	release, free := s.Store.Claims.Try(name.ID)
 	if !free {

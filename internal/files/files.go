@@ -8,7 +8,8 @@
 //   - F5 (collect.go): a deleted file's bytes go only when every member has seen the delete, and then after a wait.
 //   - F6 (session.go, package pacer): bytes yield to edits.
 //
-// It reaches the records only through a Ledger, and other sites only through a peercall.Network.
+// It reaches the records only through a Ledger, and other sites only through a peercall.Network. So an edge is a site
+// like any other that is no keeper. Its parent relays its calls (relay.go).
 package files
 
 import (
@@ -42,10 +43,25 @@ var (
 	ErrNoSuchFile = errors.New("that key has no file with that id")
 )
 
+// What only an edge's Ledger and Network return.
+var (
+	ErrNotHeld = errors.New("its key is no longer under this edge's prefixes; give it that prefix again")
+	ErrNoRelay = errors.New("the parent refuses to carry files; a proxy before it must pass on the header Upgrade")
+)
+
 // A Version is one of the live versions of a file's record.
 type Version struct {
 	fileref.Ref
 	Dot causal.Dot
+	// Name is what its write was answered with: an edge's label, or else its dot.
+	Name causal.Dot
+}
+
+// Edits are those that a site had at one moment.
+type Edits interface {
+	Covers(causal.Dot) bool
+	// Stable reports whether every member is known to have had them all by now.
+	Stable(context.Context) bool
 }
 
 // A Ledger is a site's records and declarations. Keys are the clients', without fileref.Prefix.
@@ -60,9 +76,7 @@ type Ledger interface {
 	Follow(ctx context.Context, changed func(key string), reset func()) error
 	Rules(context.Context) (keepers.Rules, error)
 	// Delivered returns the edits that the site has durably had.
-	Delivered(context.Context) (causal.Cover, error)
-	// Stable reports whether every member has had some edits.
-	Stable(causal.Clock) bool
+	Delivered(context.Context) (Edits, error)
 	// WentBack reports whether the records may be older than they once were, as after a restore, and are not yet trusted.
 	WentBack() bool
 	// Reaches reports whether a call to a member is worth trying.
@@ -71,7 +85,7 @@ type Ledger interface {
 
 // Options is what a Site works with.
 type Options struct {
-	Self    causal.MemberID
+	Self    causal.MemberID // zero at an edge
 	Store   *shelf.Store
 	Ledger  Ledger
 	Network peercall.Network
@@ -137,8 +151,19 @@ func New(opts Options) *Site {
 // look at the declarations.
 func (s *Site) Start() {
 	s.Network.Handle(service, s.answer)
+	s.Network.Handle(relayedService, s.answerRelayed)
 	s.workers.Go(s.supervise)
 }
+
+// Rerouted is told that members are now reached by another way, or reached again, as when an edge has found a parent.
+func (s *Site) Rerouted() {
+	s.sessions.forget()
+	s.outbox.hurry()
+	s.wants.hurry()
+}
+
+// Review has every copy compared with its record, since those may have changed in any way.
+func (s *Site) Review() { s.changes.sweep.Send() }
 
 // Close ends every transfer. The calls of other sites end with the network.
 func (s *Site) Close() {

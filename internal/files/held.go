@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/storage/disk"
@@ -163,7 +162,7 @@ func (s *Site) Adopt(ctx context.Context, from *shelf.Store) error {
 	return err
 }
 
-func (s *Site) adopt(ctx context.Context, from *shelf.Store, on shelf.Shelf, name shelf.Name, had causal.Cover) error {
+func (s *Site) adopt(ctx context.Context, from *shelf.Store, on shelf.Shelf, name shelf.Name, had Edits) error {
 	held, err := from.Open(on, name)
 	if err != nil {
 		return err

@@ -87,3 +87,16 @@ func parseOffer(body []byte) (o offer, err error) {
 	}
 	return o, nil
 }
+
+// keyNamedBy returns the key of a get or an offer. No other message names a file.
+func keyNamedBy(message []byte) (key string, named bool, _ error) {
+	switch message[0] {
+	case kindGet:
+		g, err := parseGet(message[1:])
+		return g.Key, true, err
+	case kindOffer:
+		o, err := parseOffer(message[1:])
+		return o.Key, true, err
+	}
+	return "", false, nil
+}

@@ -69,8 +69,9 @@ func (s *Site) place(ctx context.Context, on shelf.Shelf, name shelf.Name) (h ho
 	if err != nil {
 		return h, err
 	}
+	// An edge that has lost a prefix drops its copies as if they had been deleted, unless one may be the last.
 	version, shown, err := s.find(ctx, h.Key, h.ID)
-	if err != nil {
+	if err != nil && (err != ErrNotHeld || on == shelf.Unsent || on == shelf.Partial && h.note.Owed) {
 		return h, err
 	}
 	h.standing = standing{shown, s.keeps(rules.For(h.Key), h.ID), s.Pins.Has(h.Key), h.note.Owed}
@@ -149,7 +150,8 @@ func (s *Site) tryPlace(ctx context.Context, on shelf.Shelf, name shelf.Name) er
 		return errClaimed
 	}
 	defer release()
-	if _, err := s.place(ctx, on, name); !errors.Is(err, shelf.ErrAbsent) && !errors.Is(err, errUnlabelled) {
+	if _, err := s.place(ctx, on, name); !errors.Is(err, shelf.ErrAbsent) && !errors.Is(err, errUnlabelled) &&
+		err != ErrNotHeld {
 		return err
 	}
 	return nil

@@ -181,7 +181,9 @@ type Backlog struct {
 }
 
 // reasons are the failures that any token may be told of. The text of another may name a key or a path.
-var reasons = []error{errTooFewKeepers, errKeeperAway, errKeeperFull, ErrUnavailable, shelf.ErrNoRoom, shelf.ErrDisk}
+var reasons = []error{
+	ErrNotHeld, ErrNoRelay, errTooFewKeepers, errKeeperAway, errKeeperFull, ErrUnavailable, shelf.ErrNoRoom, shelf.ErrDisk,
+}
 
 func (q *queue) backlog() Backlog {
 	b := Backlog{Count: q.site.Store.Count(q.on)}

@@ -58,7 +58,7 @@ func (v *Save) Refused() {
 func (v *Save) Made(ctx context.Context, dot causal.Dot) {
 	s := v.site
 	versions, _ := s.Ledger.Versions(ctx, v.Key) // if that fails, the bytes stay until the record can be read
-	if i := slices.IndexFunc(versions, func(w Version) bool { return w.Dot == dot }); i >= 0 && versions[i].ID != v.ID {
+	if i := slices.IndexFunc(versions, func(w Version) bool { return w.Name == dot }); i >= 0 && versions[i].ID != v.ID {
 		v.Refused()
 		return
 	}

@@ -99,12 +99,14 @@ func (s *Site) liking(keeper causal.MemberID) uint64 {
 
 // offer returns nil once a keeper has said that it keeps a file.
 func (s *Site) offer(ctx context.Context, keeper causal.MemberID, l shelf.Label) (err error) {
-	if !s.Ledger.Reaches(keeper) || s.sessions.shunned(keeper) {
+	if !s.Ledger.Reaches(keeper) {
 		return errKeeperAway
+	} else if err := s.sessions.shunned(keeper); err != nil {
+		return fmt.Errorf("%w: %w", errKeeperAway, err)
 	}
 	c, done, err := s.sessions.open(ctx, keeper)
 	if err != nil {
-		return fmt.Errorf("%w: %v", errKeeperAway, err)
+		return fmt.Errorf("%w: %w", errKeeperAway, err)
 	}
 	defer done()
 	holders := slices.DeleteFunc(s.confirmations.of(l.ID), func(m causal.MemberID) bool { return m == keeper })

@@ -20,6 +20,7 @@ import (
 // A session is one end of a call. It is for one goroutine at a time, beside its own reader.
 type session struct {
 	conn peercall.Conn
+	line *pacer.Line
 	// ctx ends with the call.
 	ctx   context.Context
 	end   context.CancelCauseFunc
@@ -31,8 +32,8 @@ type session struct {
 	chunk []byte
 }
 
-func newSession(ctx context.Context) *session {
-	c := &session{inbox: make(chan []byte), acked: signal.NewNudge()}
+func newSession(ctx context.Context, line *pacer.Line) *session {
+	c := &session{line: line, inbox: make(chan []byte), acked: signal.NewNudge()}
 	c.ctx, c.end = context.WithCancelCause(ctx)
 	return c
 }
@@ -144,6 +145,7 @@ type sessions struct {
 
 	mu      sync.Mutex
 	peers   map[causal.MemberID]*peer
+	edges   map[edgeRoute]*pacer.Line
 	closed  bool
 	readers sync.WaitGroup
 }
@@ -152,6 +154,7 @@ type peer struct {
 	line     pacer.Line
 	idle     []*idleSession
 	failedAt time.Time
+	failure  error
 }
 
 type idleSession struct {
@@ -176,15 +179,44 @@ func (p *sessions) lineTo(member causal.MemberID) *pacer.Line {
 	return &p.of(member).line
 }
 
-// shunned reports whether a call to a member has lately failed.
-func (p *sessions) shunned(member causal.MemberID) bool {
-	return p.failedSince(member, time.Now().Add(-shunRounds*p.site.Round))
+// An edgeRoute is the way to an edge, whose round trip is neither its parent's nor another edge's.
+type edgeRoute struct {
+	parent causal.MemberID
+	edge   string
 }
 
-func (p *sessions) failedSince(member causal.MemberID, since time.Time) bool {
+func (p *sessions) lineToEdge(parent causal.MemberID, edge string) *pacer.Line {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.of(member).failedAt.After(since)
+	route := edgeRoute{parent, edge}
+	if p.edges == nil {
+		p.edges = map[edgeRoute]*pacer.Line{}
+	}
+	if p.edges[route] == nil {
+		p.edges[route] = &pacer.Line{Uplink: &p.uplink}
+	}
+	return p.edges[route]
+}
+
+// forget has each member called and measured afresh. The idle calls end when their time is up.
+func (p *sessions) forget() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.peers = nil
+}
+
+// shunned returns the error of a call to a member that has lately failed, if one has.
+func (p *sessions) shunned(member causal.MemberID) error {
+	return p.failureSince(member, time.Now().Add(-shunRounds*p.site.Round))
+}
+
+func (p *sessions) failureSince(member causal.MemberID, since time.Time) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if known := p.of(member); known.failedAt.After(since) {
+		return known.failure
+	}
+	return nil
 }
 
 // open returns a call to a member, which ends if ctx does before done is called. done keeps the call for later, so one
@@ -197,13 +229,15 @@ func (p *sessions) open(ctx context.Context, to causal.MemberID) (c *session, do
 			return nil, nil, err
 		}
 		defer release()
-		if c = p.takeIdle(to); c == nil && p.failedSince(to, began) {
-			return nil, nil, errOutOfReach
+		if c = p.takeIdle(to); c == nil {
+			if err := p.failureSince(to, began); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
 	fresh := c == nil
 	if fresh {
-		c = newSession(p.site.ctx)
+		c = newSession(p.site.ctx, p.lineTo(to))
 	}
 	detach := context.AfterFunc(ctx, c.hangUp)
 	if fresh {
@@ -222,7 +256,7 @@ func (p *sessions) dial(c *session, to causal.MemberID) (err error) {
 	defer p.mu.Unlock()
 	switch {
 	case err != nil && c.ctx.Err() == nil:
-		p.of(to).failedAt = time.Now()
+		p.of(to).failedAt, p.of(to).failure = time.Now(), err
 	case err == nil && p.closed:
 		c.conn.Close()
 		return errHungUp

@@ -131,7 +131,7 @@ func (u *supplier) connect() (err error) {
 		return nil
 	}
 	member := u.members[u.source]
-	if background := u.unhurried || u.offerer != nil; !s.Ledger.Reaches(member) || background && s.sessions.shunned(member) {
+	if background := u.unhurried || u.offerer != nil; !s.Ledger.Reaches(member) || background && s.sessions.shunned(member) != nil {
 		return errOutOfReach
 	}
 	u.call, u.done, err = s.sessions.open(u.ctx, member)

@@ -82,8 +82,9 @@ func (s *Site) review(shard int, keys []string, task *budget.Task) (failed error
 	hashes := map[[8]byte]bool{}
 	for _, key := range keys {
 		hashes[shelf.NameOf(key, fileref.ID{}).KeyHash] = true
-		versions, err := s.Ledger.Versions(s.ctx, key)
-		failed = cmp.Or(failed, err, s.expect(rules, key, versions))
+		if versions, err := s.Ledger.Versions(s.ctx, key); err != ErrNotHeld {
+			failed = cmp.Or(failed, err, s.expect(rules, key, versions))
+		}
 		task.Yield(s.ctx)
 	}
 	for _, on := range shelf.All {

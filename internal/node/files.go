@@ -89,48 +89,17 @@ func (l *fileLedger) Versions(ctx context.Context, key string) ([]files.Version,
 		return nil, syncingIfDamaged(err)
 	}
 	defer item.Close()
-	return fileVersions(item)
+	return files.VersionsOf(item)
 }
 
-// fileVersions fails if any version cannot be read, since the bytes that it names must not be taken for deleted.
-func fileVersions(item replica.Item) (versions []files.Version, _ error) {
-	for v, err := range item.All() {
-		if err != nil {
-			return nil, err
-		}
-		ref, err := fileref.Parse(v.Value)
-		if err != nil {
-			return nil, err
-		}
-		versions = append(versions, files.Version{Ref: ref, Dot: v.Dot})
-	}
-	return versions, nil
-}
-
-func (l *fileLedger) Walk(ctx context.Context, prefix string, visit func(string, []files.Version)) (unread error) {
-	const pageKeys = 256
-	for q := (replica.Query{Prefix: fileref.Prefix + prefix, Limit: pageKeys, NoContexts: true}); ; {
+func (l *fileLedger) Walk(ctx context.Context, prefix string, visit func(string, []files.Version)) error {
+	return files.WalkPages(ctx, prefix, func(q replica.Query) (replica.Page, error) {
 		if err := l.n.mayServe(l.in); err != nil {
-			return err
+			return replica.Page{}, err
 		}
 		page, _, err := l.in.replica.Scan(ctx, q)
-		if err != nil {
-			return err
-		}
-		for _, item := range page.Items {
-			if versions, err := fileVersions(item); err != nil {
-				unread = err
-			} else {
-				visit(strings.TrimPrefix(item.Key, fileref.Prefix), versions)
-			}
-		}
-		page.Close()
-		if q.After = page.Next; ctx.Err() != nil {
-			return ctx.Err()
-		} else if q.After == "" {
-			return unread
-		}
-	}
+		return page, err
+	}, visit)
 }
 
 // Follow reads the log a few times a round, so that a busy member does not wake it for each edit.
@@ -166,16 +135,21 @@ func (l *fileLedger) Follow(ctx context.Context, changed func(string), reset fun
 	return ctx.Err()
 }
 
-func (l *fileLedger) Delivered(ctx context.Context) (causal.Cover, error) {
+func (l *fileLedger) Delivered(ctx context.Context) (files.Edits, error) {
 	if err := l.n.mayServe(l.in); err != nil {
-		return causal.Cover{}, err
+		return nil, err
 	}
 	clock, err := l.in.replica.DurableClock(ctx)
-	return l.in.replica.Origins().With(clock), syncingIfDamaged(err)
+	return deliveredEdits{l.in.replica.Origins().With(clock), l.in.replica}, syncingIfDamaged(err)
 }
 
-func (l *fileLedger) Stable(edits causal.Clock) bool {
-	return len(l.in.replica.Origins().With(l.in.replica.Watermark()).Lacking(edits)) == 0
+type deliveredEdits struct {
+	causal.Cover
+	replica *replica.Replica
+}
+
+func (d deliveredEdits) Stable(context.Context) bool {
+	return len(d.replica.Origins().With(d.replica.Watermark()).Lacking(d.Clock)) == 0
 }
 
 func (l *fileLedger) WentBack() bool { return l.n.folder.State().Get().Stale != "" }

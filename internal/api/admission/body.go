@@ -27,7 +27,11 @@ func (b *body) begin(c *conn, r *http.Request) {
 	*b = body{conn: c, left: r.ContentLength}
 	if r.ContentLength == 0 {
 		r.Body, b.err = http.NoBody, io.EOF
-		c.endRequest()
+		if UpgradeAsked(r) != "" { // what follows is for the handler to read, and is no request even if that refuses
+			r.Close = true
+		} else {
+			c.endRequest()
+		}
 		return
 	}
 	if r.Body = b; r.ContentLength < 0 {

@@ -52,7 +52,7 @@ type Scheduler interface {
 // Its handler sees what an [http.Server] would show it, except that:
 //   - the request and its headers are used again once the handler has returned, unless it has opened a [Stream];
 //   - the request's context is the connection's, so it ends when the client leaves and not when the handler returns; and
-//   - there are no trailers, no 1xx answers, and no hijacking.
+//   - there are no trailers, and no 1xx answers or hijacking but by [Upgrade].
 type Server struct {
 	Handler         Handler
 	Scheduler       Scheduler   // gives known clients their turns; may be nil

@@ -77,6 +77,8 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case <-s.proceed:
 		case <-r.Context().Done():
 		}
+	case r.URL.Path == "/echo":
+		echo(w, r)
 	case r.URL.Path == "/large":
 		w.Write(make([]byte, largeAnswer))
 	case r.URL.Path == "/stream":

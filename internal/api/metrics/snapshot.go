@@ -23,6 +23,7 @@ func (s snapshot) Collect(out chan<- prometheus.Metric) {
 		status, sync := s.EdgeStatus()
 		s.anywhere(out, status)
 		atEdge(out, sync)
+		files(out, status)
 		return
 	}
 	status := s.Status()
@@ -120,9 +121,9 @@ func damage(out sink, s node.Status) {
 
 func files(out sink, s node.Status) {
 	gauge(out, "unsent_files", "Files here whose keepers have yet to say that they have them.", s.UnsentFiles)
-	gauge(out, "files_short", "Files that this member is to hold, and lacks some of.", s.FilesShort)
-	counter(out, "file_bytes_sent_total", "Bytes of files sent to other members.", s.FileBytesSent)
-	counter(out, "file_bytes_received_total", "Bytes of files received from other members.", s.FileBytesReceived)
+	gauge(out, "files_short", "Files that this site is to hold, and lacks some of.", s.FilesShort)
+	counter(out, "file_bytes_sent_total", "Bytes of files sent to other sites.", s.FileBytesSent)
+	counter(out, "file_bytes_received_total", "Bytes of files received from other sites.", s.FileBytesReceived)
 }
 
 func indexes(out sink, s node.Status) {

@@ -81,7 +81,7 @@ function Console({ api, onSignOut }) {
     <header class="top">
       <${Brand} />
       <nav aria-label="Views">
-        ${Object.entries(views).filter(([id]) => !["indexes", "files"].includes(id) || !status?.edge).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
+        ${Object.entries(views).filter(([id]) => id !== "indexes" || !status?.edge).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
           ${name}${id === "conflicts" && conflicts > 0 && html` <span class="badge">${number(conflicts)}</span>`}
         </a>`)}
       </nav>
@@ -98,7 +98,7 @@ function Console({ api, onSignOut }) {
       ${!error && status && html`<${Caveats} status=${status} />`}
       <${Unsaved} route=${route} />
       ${demo && html`<${Demo} api=${api} demo=${demo} route=${route} />`}
-      ${view === "conflicts" && status && !status.edge && html`<${FileConflicts} api=${api} status=${status} />`}
+      ${view === "conflicts" && status && html`<${FileConflicts} api=${api} status=${status} />`}
       ${view === "network"
         ? status && html`<${Network} api=${api} status=${status} silence=${silence} rates=${rates} />`
         : view === "files" ? html`<${Files} api=${api} route=${route} onWritten=${() => setWrites((n) => n + 1)} />`

@@ -102,9 +102,13 @@ func (c *caller) Post(
 		return a, nil
 	}
 	defer a.Close()
-	r := &Refusal{Status: response.StatusCode, Detail: http.StatusText(response.StatusCode)}
-	_ = json.NewDecoder(io.LimitReader(a, 16<<10)).Decode(r) // a proxy's error page leaves just the status
-	return nil, r
+	return nil, readRefusal(response.StatusCode, a)
+}
+
+func readRefusal(status int, body io.Reader) *Refusal {
+	r := &Refusal{Status: status, Detail: http.StatusText(status)}
+	_ = json.NewDecoder(io.LimitReader(body, 16<<10)).Decode(r) // a proxy's error page leaves just the status
+	return r
 }
 
 // probe passes a member that says that it is ready.

@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/storage/lsm"
 )
@@ -15,7 +16,7 @@ import (
 func (s *Store) Explain(err error) error {
 	switch gaveUp := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled); {
 	case errors.Is(err, ErrNotHeld), errors.Is(err, ErrFilling), errors.Is(err, engine.ErrSessionLost),
-		err == kv.ErrTooManyBytes:
+		err == kv.ErrTooManyBytes, errors.Is(err, format.ErrUpgradeRequired):
 		return err
 	case errors.Is(err, db.ErrClosed):
 		return engine.ErrClosed

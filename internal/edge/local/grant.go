@@ -3,9 +3,7 @@ package local
 import (
 	"errors"
 	"fmt"
-	"strings"
 
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/outbox"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/keyset"
@@ -28,22 +26,20 @@ type Grant struct {
 func (g *Grant) CheckHeld(st *State, key string) error {
 	if !g.Prefixes.Hold(key) {
 		return NotHeld(key)
-	} else if !st.Installed.Hold(key) {
-		return ErrFilling
 	}
-	return nil
+	return st.CheckInstalled(key)
 }
 
 // NotHeld refuses a key. It names none of the edge's prefixes, since they can name keys that the caller may not read.
 func NotHeld(key string) error {
 	return fmt.Errorf("%q: %w; its status lists its prefixes. Ask a member",
-		strings.TrimPrefix(key, document.Prefix), ErrNotHeld)
+		wire.ClientKey(key), ErrNotHeld)
 }
 
 // Narrow returns the parts of a scan's or a watch's prefix that the edge is to hold, in order. It refuses a prefix that
 // has none.
 func (g *Grant) Narrow(prefix string) (parts []string, err error) {
-	bare := strings.TrimPrefix(prefix, document.Prefix)
+	bare := wire.ClientKey(prefix)
 	for _, part := range Meet(wire.Prefixes{bare}, g.Prefixes) {
 		parts = append(parts, prefix[:len(prefix)-len(bare)]+part)
 	}

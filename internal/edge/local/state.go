@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 	"depotledger.example/depot/internal/edge/db"
 	"depotledger.example/depot/internal/edge/outbox"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/files/fileref"
+	"depotledger.example/depot/internal/files/keepers"
+	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/system/declared"
 )
 
@@ -51,6 +55,10 @@ type Meta struct {
 	Disk uint64 `json:"disk"`
 	// SavedAt is as in the parent's last hello.
 	SavedAt bool `json:"saved_at,omitempty"`
+	// HasFiles says that the view has the records of files, which it lacks if either end was on release 3.0 when it was
+	// installed. Keepers are as in the last hello that had them.
+	HasFiles bool          `json:"has_files,omitempty"`
+	Keepers  keepers.Rules `json:"keepers,omitempty"`
 	// Installed has the prefixes whose records are in the view.
 	Installed wire.Prefixes              `json:"installed"`
 	Members   map[causal.MemberID]string `json:"members"`
@@ -84,6 +92,25 @@ func (m *Meta) MemberName(id causal.MemberID) string {
 		return name
 	}
 	return fmt.Sprint("member-", id)
+}
+
+// Require passes a feature of level 4, once a parent has said that the cluster is at that.
+func (m *Meta) Require(feature string) error {
+	if !m.SavedAt {
+		return fmt.Errorf("%s needs level %d, which no parent has told this edge of: %w",
+			feature, format.Current, format.ErrUpgradeRequired)
+	}
+	return nil
+}
+
+// CheckInstalled passes a key or a prefix whose records are all in the view.
+func (m *Meta) CheckInstalled(key string) error {
+	if !m.Installed.Hold(key) {
+		return ErrFilling
+	} else if fileref.IsKey(key) && !m.HasFiles {
+		return cmp.Or(m.Require("a file"), ErrFilling)
+	}
+	return nil
 }
 
 // A Cursor is how far the view has followed its parent.

@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/files/fileref"
 )
 
 // An edge's own API keeps every operation within these, and so within what a link between members carries.
@@ -67,7 +68,7 @@ func CheckOp(granted wire.Prefixes, op wire.Op) error {
 	}
 	keys, written, counted := map[string]bool{}, 0, 0
 	for _, w := range op.Writes {
-		key := strings.TrimPrefix(w.Key, document.Prefix)
+		key := wire.ClientKey(w.Key)
 		switch written += len(key) + len(w.Value); {
 		case key == "" || !wellSpelled(key, keyBytesMax):
 			return refuse(BadRequest, "%.100q is no key", key)
@@ -97,6 +98,10 @@ func inexact(d causal.Dot) bool { return d.Counter > wire.CounterMax }
 func checkWrite(w wire.Write) (counted int, _ error) {
 	if w.Delete && len(w.Value) > 0 {
 		return 0, errors.New("a delete has no value")
+	} else if fileref.IsKey(w.Key) && !w.Delete {
+		if _, err := fileref.Parse(w.Value); err != nil {
+			return 0, errors.New("that is no file's record")
+		}
 	} else if document.IsKey(w.Key) && !w.Delete {
 		if compact, err := document.CheckPatch(w.Value); err != nil {
 			return 0, err

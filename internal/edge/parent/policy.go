@@ -15,6 +15,7 @@ func (p *Parent) Policy(ctx context.Context, edge string, known wire.Known) (_ w
 		return wire.Policy{}, err
 	}
 	policy := wire.Policy{Member: p.self, Stalled: p.stalled() || len(p.lacking(known.Clock)) > 0}
+	policy.Spread = p.spread(known.Spread)
 	if ids := revocations(p.host.HeardRevoked(), p.r.Roster()); wire.RevokedDigest(ids) != known.Revoked {
 		policy.Revoked = ids
 	}

@@ -18,7 +18,9 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/format"
+	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 )
@@ -44,7 +46,7 @@ type pull struct {
 	edge     string
 	former   []string // the other edges whose receipts it has
 	ticket   uint64   // its place in the queue for turns
-	prefixes []string // of the records' keys that it wants: receipts, documents and values, in order
+	prefixes []string // of the records' keys that it wants: receipts, documents, files and values, in order
 	digest   []byte   // of the prefixes. It begins each position, since that means nothing under others
 
 	keeper *engine.Subscription // keeps the log that a long comparison, or the catching up after it, has yet to read
@@ -64,6 +66,7 @@ type pull struct {
 	receipts []wire.Receipt // for the first hello
 	givenUp  [][2]string    // for every hello
 
+	filesUnder   wire.Prefixes // nil if it takes no files
 	takesSavedAt bool
 	takesMarkers bool
 	marked       bool // it has sent one, so its positions are no good to resume from
@@ -84,11 +87,12 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	p.registry.expect(edge.Name)
 	ctx, done := p.bound(ctx)
 	defer done()
-	s := p.newPull(edge.Name, req.Prefixes.Minimal(), answer)
-	s.inherit(former)
 	listed := len(req.Streams)
 	req.Streams = slices.DeleteFunc(req.Streams, func(id causal.Origin) bool { return id == wire.TakesMarkers })
-	s.takesMarkers, s.takesSavedAt, s.regained = listed > len(req.Streams), listed > len(req.Streams)+1, p.regained()
+	takes := listed - len(req.Streams)
+	s := p.newPull(edge.Name, req.Prefixes.Minimal(), takes > 2, answer)
+	s.inherit(former)
+	s.takesMarkers, s.takesSavedAt, s.regained = takes > 0, takes > 1, p.regained()
 	if req.Vouchers {
 		s.frames.VouchWith(p.vouch)
 	}
@@ -125,10 +129,13 @@ func (p *Parent) Pull(ctx context.Context, edge *token.Grant, req *wire.Pull, an
 	return err
 }
 
-func (p *Parent) newPull(edge string, prefixes wire.Prefixes, answer Answer) *pull {
+func (p *Parent) newPull(edge string, prefixes wire.Prefixes, takesFiles bool, answer Answer) *pull {
 	s := &pull{p: p, edge: edge, prefixes: []string{receiptsOf(edge)}, answer: answer, unstable: unstable{}, levelAt: time.Now()}
 	for _, prefix := range prefixes {
 		s.prefixes = append(s.prefixes, document.Prefix+prefix)
+	}
+	if takesFiles {
+		s.filesUnder, s.prefixes = prefixes, append(s.prefixes, keyset.Set(prefixes).Prepend(fileref.Prefix)...)
 	}
 	if prefixes[0] != "" {
 		s.prefixes = append(s.prefixes, prefixes...)
@@ -278,6 +285,9 @@ func (s *pull) greet(ctx context.Context) {
 	hello.Receipts, s.receipts = s.receipts, nil
 	hello.GivenUp, hello.CutNoticeMS = s.givenUp, s.p.host.CutNotice().Milliseconds()
 	hello.SavedAt, s.savedAt, s.frames.SavedAt = savedAt, savedAt, savedAt && s.takesSavedAt
+	if hello.Files = s.filesUnder != nil; hello.Files && savedAt {
+		hello.Keepers = s.p.keepersFor(ctx, s.filesUnder, members)
+	}
 	s.frames.Hello(hello)
 }
 

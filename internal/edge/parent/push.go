@@ -171,6 +171,9 @@ func (p *Parent) pastOf(ctx context.Context, push wire.Push) (past past, err err
 }
 
 func (p *Parent) makeOne(ctx context.Context, from sender, push wire.Push, i int, past past, until time.Time) error {
+	if err := p.checkLevel(push.Ops[i]); err != nil {
+		return err
+	}
 	for labels := awaited(push, i, p.r.Roster()).Dots(); ; {
 		var err error
 		if labels, err = p.tryToMake(ctx, from, push, i, past, labels); len(labels) == 0 || err != nil {

@@ -78,7 +78,7 @@ func (p *pull) prepareInstall(tx *local.Tx, commit wire.Commit) error {
 	tx.Reset = tx.Reset || commit.Lost || !slices.Equal(st.Installed, p.grant.Prefixes)
 	*tx.Meta() = installation{
 		position: tx.Position(), parent: p.parent, disk: p.disk, address: p.address, prefixes: p.grant.Prefixes,
-		lost: commit.Lost, repaired: len(p.comparison.holes) > 0,
+		hasFiles: p.hasFiles, lost: commit.Lost, repaired: len(p.comparison.holes) > 0,
 		receiptsBack: after.WentBack(before), overlaid: len(after) > 0,
 	}.after(tx.State().Meta)
 	return nil
@@ -91,6 +91,7 @@ type installation struct {
 	disk     uint64
 	address  string
 	prefixes wire.Prefixes
+	hasFiles bool
 
 	lost         bool // the members have lost edits that the view had
 	repaired     bool // the view had holes
@@ -111,7 +112,7 @@ func (in installation) after(m local.Meta) local.Meta {
 		m.Purging, m.NarrowedAt = true, in.position
 	}
 	m.Parent, m.Disk, m.Address, m.Installed = in.parent, in.disk, in.address, in.prefixes
-	m.Stale, m.FirstSource = false, ""
+	m.Stale, m.FirstSource, m.HasFiles = false, "", in.hasFiles
 	return m
 }
 

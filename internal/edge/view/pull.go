@@ -2,9 +2,11 @@ package view
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"depotledger.example/depot/internal/edge/outbox"
 	"depotledger.example/depot/internal/edge/view/overlay"
 	"depotledger.example/depot/internal/edge/wire"
+	"depotledger.example/depot/internal/files/keepers"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -83,6 +86,7 @@ type pull struct {
 	declared     string // the digest of the declarations that the parent takes the edge to have
 	parent       causal.MemberID
 	disk         uint64
+	hasFiles     bool
 	comparison   *comparison  // until its install
 	changes      wire.Changes // since the last commit, outside a comparison
 	changesBytes int64
@@ -117,7 +121,8 @@ func (p *pull) request(request wire.Pull) error {
 		request.Prefixes, request.Clock = p.grant.Prefixes, p.Store.Clock()
 		request.Declared = p.Link.NamedDeclarations()
 		p.declared = request.Declared.Digest
-		request.Streams = append(p.Store.State().Outbox.Unsettled().IDs(), wire.TakesMarkers, wire.TakesSavedAt)
+		request.Streams = append(p.Store.State().Outbox.Unsettled().IDs(), wire.TakesMarkers, wire.TakesSavedAt,
+			wire.TakesFiles)
 		return nil
 	})
 	if err != nil {
@@ -200,8 +205,12 @@ func (p *pull) greet(hello wire.Hello) error {
 		}
 	}
 	members := maps.Collect(maps.All(st.Members))
-	if maps.Copy(members, hello.Members); !maps.Equal(members, st.Members) || hello.SavedAt != st.SavedAt {
-		err := p.Store.ChangeMeta(p.ctx, func(m *local.Meta) { m.Members, m.SavedAt = members, hello.SavedAt })
+	maps.Copy(members, hello.Members)
+	rules, err := keepersIn(hello, st.Keepers)
+	if p.hasFiles = hello.Files; err != nil {
+		return err
+	} else if !maps.Equal(members, st.Members) || hello.SavedAt != st.SavedAt || !reflect.DeepEqual(rules, st.Keepers) {
+		err := p.Store.ChangeMeta(p.ctx, func(m *local.Meta) { m.Members, m.SavedAt, m.Keepers = members, hello.SavedAt, rules })
 		if err != nil {
 			return err
 		}
@@ -225,6 +234,18 @@ func (p *pull) greet(hello wire.Hello) error {
 		return p.Store.ChangeMeta(p.ctx, func(m *local.Meta) { m.Disk = p.disk })
 	}
 	return nil
+}
+
+// keepersIn returns a hello's rules for files, or the old ones if it says nothing of them.
+func keepersIn(hello wire.Hello, old keepers.Rules) (rules keepers.Rules, _ error) {
+	if hello.Keepers == nil {
+		return old, nil
+	} else if err := json.Unmarshal(hello.Keepers, &rules); err != nil {
+		return nil, fmt.Errorf("read the parent's keepers: %w", err)
+	} else if len(rules) == 0 {
+		return nil, nil
+	}
+	return rules, nil
 }
 
 // takeReceipts acts on those of a hello, which come ahead of the records.

@@ -6,14 +6,12 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"depotledger.example/depot/internal/causal"
-	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge/link"
 	"depotledger.example/depot/internal/edge/local"
 	"depotledger.example/depot/internal/edge/view/overlay"
@@ -116,7 +114,7 @@ func (v *Reader) paceGarbage(readBytes int) {
 func (v *Reader) item(ctx context.Context, r row, at engine.Session) (kv.Item, error) {
 	if wire.HasMarker(r.record.Versions) {
 		return kv.Item{}, fmt.Errorf("%q: %w until the members have been salvaged",
-			strings.TrimPrefix(r.key, document.Prefix), envelope.ErrUndecodable)
+			wire.ClientKey(r.key), envelope.ErrUndecodable)
 	}
 	done, err := v.AdmitMerge(ctx, r.key, r.record)
 	if err != nil {
@@ -173,8 +171,13 @@ func (v *Reader) GetMany(ctx context.Context, after engine.Session, keys []strin
 
 // CheckSession returns the error that a call would get from a client whose last answer came at the moment after.
 func (v *Reader) CheckSession(after engine.Session) error {
-	_, err := v.read(v.ctx, after, func(local.Moment) (uint64, error) { return 0, nil })
+	_, err := v.RenewSession(after)
 	return err
+}
+
+// RenewSession is CheckSession, and returns the present moment.
+func (v *Reader) RenewSession(after engine.Session) (engine.Session, error) {
+	return v.read(v.ctx, after, func(local.Moment) (uint64, error) { return 0, nil })
 }
 
 // Current returns what a key shows now, with no session and no wait for the disk. It needs Update.

@@ -78,8 +78,8 @@ func (s *scan) gather(prefixes []string) error {
 		keys := part.Keys()
 		if keys.From >= keys.To {
 			continue
-		} else if !s.Installed.Hold(prefix) {
-			return local.ErrFilling
+		} else if err := s.CheckInstalled(prefix); err != nil {
+			return err
 		}
 		err := s.walk(keys)
 		if errors.As(err, new(*lsm.HoleError)) && s.last != "" {

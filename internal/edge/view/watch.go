@@ -10,6 +10,7 @@ import (
 	"depotledger.example/depot/internal/edge/local"
 	"depotledger.example/depot/internal/edge/wire"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/view/watch"
 )
@@ -95,7 +96,7 @@ func (w *watcher) advance(ctx context.Context, until uint64) (err error) {
 			changed, w.reset, err = w.feed.Next()
 			for _, key := range changed {
 				if strings.HasPrefix(key, w.prefix) && document.IsKey(key) == document.IsKey(w.prefix) &&
-					(w.within == nil || w.within.Has(key)) && !seen[key] {
+					fileref.IsKey(key) == fileref.IsKey(w.prefix) && (w.within == nil || w.within.Has(key)) && !seen[key] {
 					seen[key], w.keys = true, append(w.keys, key)
 				}
 			}

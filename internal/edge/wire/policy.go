@@ -23,6 +23,8 @@ type Known struct {
 	Started bool `json:"started,omitzero"`
 	// EmptyMS is how long it has surely shown nothing. It is sent only if some parent has not answered.
 	EmptyMS int64 `json:"empty_ms,omitzero"`
+	// Spread asks whether every member has had some edits. It is sent only at level 4.
+	Spread causal.Clock `json:"spread,omitempty"`
 }
 
 // A Span is some operations of one stream.
@@ -54,6 +56,8 @@ type Policy struct {
 	Last string `json:"last,omitempty"`
 	// Level says that this member has caught up with every other within the edge's EmptyMS.
 	Level bool `json:"level,omitzero"`
+	// Spread says that every member has had the edits that were asked about.
+	Spread bool `json:"spread,omitzero"`
 	// Trail has the low half of the stream's hash after each operation of a Span, or 0 where that is unknown.
 	Trail []uint32 `json:"trail,omitempty"`
 }

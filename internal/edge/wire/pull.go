@@ -17,6 +17,9 @@ const HashesMax = 4_000_000
 // [causal.Byline.SavedAt]. It is the same non-stream again, since that alone is ignored by a parent on release 3.0.
 const TakesSavedAt = TakesMarkers
 
+// TakesFiles, listed beside both of those, asks for the records of files too.
+const TakesFiles = TakesMarkers
+
 // A Pull asks for an edge's records, and then for their changes.
 type Pull struct {
 	Prefixes Prefixes

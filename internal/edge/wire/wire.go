@@ -19,6 +19,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/keyset"
 )
 
@@ -29,8 +30,12 @@ const (
 	ReportPath  = "/v1/sync/report"
 	PolicyPath  = "/v1/sync/policy"
 	RetriesPath = "/v1/sync/retries"
+	FilesPath   = "/v1/sync/files"
 	ContentType = "application/octet-stream"
 )
+
+// TunnelProtocol is what a call of FilesPath is upgraded to. It then carries files' bytes.
+const TunnelProtocol = "depot-tunnel"
 
 // version begins every binary request.
 const version = 1
@@ -74,6 +79,10 @@ type Hello struct {
 	CutNoticeMS int64 `json:"cut_notice_ms,omitempty"`
 	// SavedAt says that the cluster keeps when each operation was saved. Only then may a push have Times.
 	SavedAt bool `json:"saved_at,omitempty"`
+	// Files says that the answer has the records of files. From level 4 on, Keepers then has the rules of their bytes,
+	// unless the parent cannot read those.
+	Files   bool            `json:"files,omitempty"`
+	Keepers json.RawMessage `json:"keepers,omitempty"`
 	// FormerTags are the stream tags of the pull's good former tokens. It has those edges' receipts too.
 	FormerTags []uint32 `json:"former_tags,omitempty"`
 	// Receipts, in the first hello, has those that the pull's clock lacks, and those of the streams that it named. Nil says nothing.
@@ -112,13 +121,21 @@ func NewStream(edge string, random uint64) causal.Origin {
 	return causal.NewOrigin(causal.MemberID(StreamTag(edge)), random)
 }
 
-// Prefixes choose the values and the documents whose keys start with any of them.
+// Prefixes choose the values, the documents and the files whose keys start with any of them.
 type Prefixes []string
 
 // Hold reports whether a record's key is chosen.
 func (p Prefixes) Hold(key string) bool {
-	key = strings.TrimPrefix(key, document.Prefix)
+	key = ClientKey(key)
 	return (key == "" || key[0] >= ' ') && slices.ContainsFunc(p, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
+}
+
+// ClientKey returns a record's key without the byte that makes it a document's or a file's.
+func ClientKey(key string) string {
+	if document.IsKey(key) || fileref.IsKey(key) {
+		return key[1:]
+	}
+	return key
 }
 
 // Minimal returns the same choice in order, without any prefix that another includes.

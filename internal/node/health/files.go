@@ -41,7 +41,7 @@ func filesShort(f Facts) *Condition {
 		return nil
 	}
 	return &Condition{"files_short", Warning,
-		fmt.Sprintf("this member lacks files that it is to hold (%d), one for %s: %s", short.Count, rough(short.Waited), short.Why),
+		fmt.Sprintf("files that are to be held here are lacking (%d), one for %s: %s", short.Count, rough(short.Waited), short.Why),
 		"they have fewer copies than were declared, and a read may get 503 file_unavailable",
 		"depot file held short lists them; if their only disk is lost, run depot file restore --from BACKUP, or delete them"}
 }
@@ -53,4 +53,20 @@ func filesNoRoom(f Facts) *Condition {
 	return &Condition{"files_no_room", Warning, "the disk has no room for files, since what is left is kept for edits",
 		"this member refuses to save files, and takes none as a keeper; edits go on",
 		"free some space, declare more keepers, or shorten keep_deleted"}
+}
+
+// EdgeFiles returns the conditions of an edge's files.
+func EdgeFiles(f Files, diskFull bool) (conditions []Condition) {
+	add := func(c *Condition, consequence, action string) {
+		if c != nil {
+			c.Consequence, c.Action = consequence, action
+			conditions = append(conditions, *c)
+		}
+	}
+	facts := Facts{Files: f, DiskFull: diskFull}
+	add(filesNoRoom(facts), "this edge refuses to save files; edits go on", "free some space, or let its unsent files leave")
+	add(filesUnsent(facts), "this edge keeps them, and their bytes may be on its disk alone",
+		"restore the link, or bring the keepers back; depot edge outbox --export saves the files")
+	add(filesShort(facts), "a read of one needs a link, and may get 503 file_unavailable", "restore the link, or bring the keepers back")
+	return conditions
 }

@@ -68,7 +68,7 @@ func (w *World) NewEdge(name string, prefixes []string, parents ...*sim.Member) 
 	e := &Edge{Disk: sim.NewDisk(), world: w, credentials: credentials{cluster, signed.New([]byte(rand.Text())), token.NewEdgeVerifier(name, w.publicKey())}}
 	e.Line = &Line{world: w, find: func(host string) server { return w.server(w.Member(host)) }}
 	e.Options = edge.Options{
-		Dir: sim.DataDir, Name: name, Memory: 1 << 20, LogLimit: 1 << 20,
+		Dir: sim.DataDir, Name: name, Memory: 1 << 20, LogLimit: 1 << 20, FileCache: 8 << 20,
 		WallClock: func() time.Time { return time.Now().Add(time.Duration(e.skew.Load())) },
 		Token: func() (string, []string, error) {
 			g := e.grant.Load()
@@ -237,7 +237,25 @@ func (p plug) RoundTrip(r *http.Request) (*http.Response, error) {
 	if !p.run.alive() {
 		return nil, syscall.ENETDOWN
 	}
-	return p.line.RoundTrip(r)
+	response, err := p.line.RoundTrip(r)
+	if err == nil {
+		if end, upgraded := response.Body.(*duplexEnd); upgraded {
+			response.Body = pluggedEnd{end, p.run}
+		}
+	}
+	return response, err
+}
+
+type pluggedEnd struct {
+	*duplexEnd
+	run *run
+}
+
+func (e pluggedEnd) Write(p []byte) (int, error) {
+	if !e.run.alive() {
+		return 0, syscall.ENETDOWN
+	}
+	return e.duplexEnd.Write(p)
 }
 
 // A diarist adds a run's log to the cluster's diary.

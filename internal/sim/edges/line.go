@@ -45,6 +45,9 @@ type Line struct {
 	missing atomic.Value    // a host and a path
 	frozen  atomic.Value    // a host
 	date    atomic.Pointer[time.Time]
+
+	uplink   int64 // in bytes a second; zero for no limit
+	busyTill time.Time
 }
 
 // SetDate has every answer give a date.
@@ -87,6 +90,25 @@ func (l *Line) Refuse(path string) { l.refused.Store(path) }
 // SetRate gives each call so many bytes a second.
 func (l *Line) SetRate(bytes int64) { l.rate.Store(bytes) }
 
+// SetUplink has all that the caller sends wait in one queue, which so many bytes leave each second.
+func (l *Line) SetUplink(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.uplink = bytes
+}
+
+// queueForUplink returns how long it will be until some bytes have left.
+func (l *Line) queueForUplink(bytes int64) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.uplink == 0 {
+		return 0
+	}
+	wait := max(time.Until(l.busyTill), 0) + time.Duration(max(bytes, 0))*time.Second/time.Duration(l.uplink)
+	l.busyTill = time.Now().Add(wait)
+	return wait
+}
+
 // crossing returns how long some bytes take.
 func (l *Line) crossing(bytes int64) time.Duration {
 	if rate := l.rate.Load(); rate > 0 {
@@ -121,7 +143,7 @@ func (l *Line) takeBudget(path string) int {
 
 // RoundTrip implements http.RoundTripper.
 func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
-	if !signal.Sleep(r.Context(), lineDelay+l.crossing(r.ContentLength)) {
+	if !signal.Sleep(r.Context(), lineDelay+l.crossing(r.ContentLength)+l.queueForUplink(r.ContentLength)) {
 		return nil, r.Context().Err()
 	} else if limit := l.limit.Load(); limit != nil && r.ContentLength > limit.bytes {
 		if limit.status == 0 {
@@ -151,6 +173,9 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 		_, now := l.state(r.URL.Host)
 		return now != cuts
 	}
+	if r.Header.Get("Upgrade") != "" {
+		a.duplex = newDuplex(l, a.silenced, to.alive)
+	}
 	hangUp := func() {
 		body.CloseWithError(context.Canceled)
 		cancel()
@@ -168,6 +193,9 @@ func (l *Line) RoundTrip(r *http.Request) (*http.Response, error) {
 			response.Header.Set("Date", date.UTC().Format(http.TimeFormat))
 		}
 		response.Request, response.Body = r, &countedBody{body, l, func() { stop(); hangUp() }}
+		if response.StatusCode == http.StatusSwitchingProtocols && stop() { // as in net/http, it outlasts the request's context
+			response.Body = &a.duplex.caller
+		}
 		return response, nil
 	}
 }
@@ -207,6 +235,7 @@ func (b *countedBody) Close() error {
 type answer struct {
 	header          http.Header
 	pipe            *io.PipeWriter
+	duplex          *duplex             // nil unless the request asks for an upgrade
 	began           chan *http.Response // is given nil if the connection is reset first
 	begun           bool
 	budget          int // the bytes after which it is broken off

@@ -10,6 +10,7 @@ import (
 func TestMain(m *testing.M) {
 	tiertest.ShortRunsOnly(m,
 		"TestADamagedLogLosesNoWrite",
+		"TestAFileSavedAtAnEdgeWithNoLinkReachesItsKeepersOnce",
 		"TestAFullDiskRefusesWritesAndRecovers",
 		"TestAPowerCutTakesBackNothingThatAnEdgeHasShown",
 		"TestARevokedEdgeKeepsItsWritesUntilItHasANewToken",
