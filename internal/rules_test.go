@@ -61,7 +61,7 @@ var layers = [][]string{
 	{"system/dictionary"},
 	{"system/membership"},
 	{"kv", "system/baseline", "transfer"},
-	{"system/declared"},
+	{"system/declared", "undo"},
 	{"system/required", "auth/role", "auth/issuer", "edge/link", "files/keepers"},
 	{"files", "gc", "purge", "repair", "view/conflicts", "view/feed", "view/index", "view/watch"},
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},

@@ -307,6 +307,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [How a client knows that a member sent an answer](whose-answer.md) | 2027-01-09 | In force |
 | [Declarations travel ahead of their records](declarations-ahead-of-records.md) | 2027-01-09 | In force |
 | [Keep history at a few members, in tables sorted by key](archives.md) | 2027-01-10 | In force |
+| [Undo an author's edits by ordinary writes, planned at an archive](undo.md) | 2027-01-10 | In force |
 
 ## Testing
 

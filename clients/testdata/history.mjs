@@ -1,4 +1,4 @@
-// Declares an archive, and reads a record's past from it.
+// Declares an archive, reads a record's past from it, and undoes an edit.
 import assert from "node:assert/strict";
 import { Client } from "depot-ledger";
 
@@ -32,5 +32,17 @@ assert.equal((await client.getAt(key, then)).siblings[0].text, "photo");
 assert.equal((await client.getDocAt("js/none", then)).doc, null);
 await assert.rejects(client.getDocAt(key, "2020-01-01T00:00:00+01:00"), { code: "history_gone" });
 await assert.rejects(client.history({ key: undefined }).next(), { code: "bad_key" });
+
+const chosen = { author: changes[0].author, prefix: "js/", since: then };
+for (const apply of [false, true]) {
+  const pages = [];
+  for await (const page of client.undo({ ...chosen, apply, pageSize: 1 })) pages.push(page);
+  const diff = [{ path: "/tread", before: [30], after: [31] }];
+  assert.deepEqual(pages.flatMap((page) => page.ops), [{ op: "patch", key, diff }]);
+  assert.deepEqual([pages[0].applied, pages[0].edits, pages[0].left], [apply, 1, []]);
+  assert.deepEqual((await client.getDoc(key)).doc, { tread: apply ? 31 : 30 });
+}
+await assert.rejects(client.undo({ ...chosen, prefix: undefined }).next(), { code: "bad_request" });
+await assert.rejects(client.undo({ ...chosen, dryRun: false }).next(), TypeError);
 await client.deleteArchives();
 assert.deepEqual((await client.archives()).members, []);

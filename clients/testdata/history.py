@@ -1,11 +1,11 @@
-"""Declares an archive, and reads a record's past from it."""
+"""Declares an archive, reads a record's past from it, and undoes an edit."""
 
 import sys
 import time
 import unittest
 from datetime import datetime, timedelta
 
-from depot_ledger import Client, DepotError, Difference
+from depot_ledger import Client, DepotError, Difference, UndoOp
 
 check = unittest.TestCase()
 depot = Client(sys.argv[1], sys.argv[2])
@@ -32,5 +32,14 @@ check.assertEqual((document.doc, coverage.archive, coverage.gaps), ({"tread": 31
 check.assertEqual(depot.get_at(key, then)[0].values, [b"photo"])
 check.assertEqual(next(depot.history(prefix="")).coverage.prefixes, ["py/"])
 check.assertRaisesRegex(DepotError, "history_gone", depot.get_doc_at, key, then - timedelta(days=1))
+
+author = changes[0].change.author
+for apply in False, True:
+    undone = list(depot.undo(author=author, prefix="py/", since=then, apply=apply, page_size=1))
+    ops = [op for page in undone for op in page.ops]
+    check.assertEqual(ops, [UndoOp("patch", key, [Difference("/tread", [30], [31])])])
+    check.assertEqual((undone[0].applied, undone[0].edits, undone[0].left), (apply, 1, []))
+    check.assertEqual(depot.get_doc(key).doc, {"tread": 31 if apply else 30})
+check.assertRaisesRegex(DepotError, "bad_request", next, depot.undo(author=author, since=then))
 depot.delete_archives()
 check.assertEqual(depot.archives()["members"], [])

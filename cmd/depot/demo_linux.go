@@ -39,8 +39,10 @@ func (c *demoCmd) welcome(t *terminal.Terminal, d *demo.Demo, binary string) err
 	here, there := depots[0], depots[1]
 	console := here.URL + "/#token=" + d.Token()
 	edgeConsole := d.Edge().URL + "/#token=" + d.EdgeToken()
+	mistake := d.MistakeBegan().UTC().Format("2006-01-02T15:04:05.000Z")
 	if c.JSON {
-		return t.JSON(map[string]any{"console": console, "token": d.Token(), "dir": d.Dir(), "depots": depots, "edge_console": edgeConsole})
+		return t.JSON(map[string]any{"console": console, "token": d.Token(), "dir": d.Dir(), "depots": depots,
+			"edge_console": edgeConsole, "undo_since": mistake})
 	}
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
@@ -60,6 +62,9 @@ func (c *demoCmd) welcome(t *terminal.Terminal, d *demo.Demo, binary string) err
 	line("  depot get %s --url %s   # saved at %s, read at %s", demo.SampleKey, there.URL, here.Name, there.Name)
 	line("  depot history %s", demo.SampleKey)
 	line("  depot seals %s   # and try depot seal %s", demo.SealedKey, demo.OpenKey)
+	if !d.MistakeBegan().IsZero() {
+		line("  depot undo --author %s --prefix wagon/ --since %s   # a bad script; add --apply", demo.Importer, mistake)
+	}
 	line("  depot query --prefix wagon/ --group /status")
 	line("  depot file get %s wheel.png", demo.SampleFileKey)
 	line("  depot conflicts")

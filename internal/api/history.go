@@ -162,15 +162,21 @@ func (a *answer) pastChange(e *history.Edit) {
 		a.raw(`,"lost":true`)
 	}
 	if e.Diff != nil {
-		a.raw(`,"diff":`).list(len(e.Diff), func(i int) {
-			d := &e.Diff[i]
-			a.raw(`{"path":`).quote(d.Path)
-			a.raw(`,"before":`).list(len(d.Before), func(j int) { a.json(d.Before[j]) })
-			a.raw(`,"after":`).list(len(d.After), func(j int) { a.json(d.After[j]) })
-			a.raw("}")
-		})
+		a.diff(e.Diff)
 	}
 	a.raw("}")
+}
+
+func (a *answer) diff(diff []history.Difference) {
+	a.raw(`,"diff":`).list(len(diff), func(i int) {
+		a.raw(`{"path":`).quote(diff[i].Path).jsonList("before", diff[i].Before).jsonList("after", diff[i].After).raw("}")
+	})
+}
+
+// jsonList writes some values as one more member of an object.
+func (a *answer) jsonList(name string, values [][]byte) *answer {
+	a.raw(`,"`).raw(name).raw(`":`).list(len(values), func(i int) { a.json(values[i]) })
+	return a
 }
 
 // limits writes the members that say what an archive's answer may lack.

@@ -49,6 +49,7 @@ const (
 	notFound            code = "not_found"
 	notArchived         code = "not_archived"
 	historyGone         code = "history_gone"
+	historyIncomplete   code = "history_incomplete"
 	archiveUnreachable  code = "archive_unreachable"
 	methodNotAllowed    code = "method_not_allowed"
 	conflict            code = "conflict"
@@ -106,6 +107,7 @@ var problems = []struct {
 	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany,
 		files.ErrLive, seal.ErrUnsealable}},
 	{sealed, 409, []error{document.ErrSealed}},
+	{historyIncomplete, 409, nil},
 	{noKeepers, 409, []error{files.ErrNoKeepers}},
 	{uploadMismatch, 409, []error{shelf.ErrMisfit, shelf.ErrOtherBytes}},
 	{tooManySiblings, 409, []error{replica.ErrTooManySiblings}},

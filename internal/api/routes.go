@@ -69,6 +69,7 @@ var routes = slices.Concat([]route{
 	{method: "GET", path: "/v1/changes", right: token.Read, name: "changes", handle: paged((*call).changes), query: terms{"after", "prefix", "limit", "wait", "include"}},
 	{method: "GET", path: historyPath, right: token.Read, name: "history", handle: paged((*call).history),
 		query: historyTerms},
+	{method: "POST", path: undoPath, right: token.Read, name: "undo", handle: paged((*call).undo)},
 	{method: "GET", path: archivesPath, right: token.Admin, handle: admin(adminCall.getArchives)},
 	{method: "PUT", path: archivesPath, right: token.Admin, handle: admin(adminCall.putArchives)},
 	{method: "DELETE", path: archivesPath, right: token.Admin, handle: admin(adminCall.deleteArchives)},

@@ -15,6 +15,7 @@ import (
 	"depotledger.example/depot/internal/history"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/peercall"
+	"depotledger.example/depot/internal/undo"
 )
 
 // A call is one message with a request in JSON. Its answer is a stream of bytes, in messages of any length.
@@ -34,6 +35,7 @@ const (
 	kindReceipt = "receipt" // those of Dots that the archive still needs
 	kindList    = "list"    // an Answer with a page for Query
 	kindPast    = "past"    // an Answer with the record of Key at Time
+	kindUndo    = "undo"    // an Answer with the plans for Undo
 	kindStatus  = "status"  // a Status
 	kindTime    = "time"    // what the member's clock says
 )
@@ -46,6 +48,7 @@ type request struct {
 	Key      string         `json:",omitempty"`
 	Time     table.Time     `json:",omitempty"`
 	Query    *history.Query `json:",omitempty"`
+	Undo     *undo.Query    `json:",omitempty"`
 	// Seen is the asker's clock. The archive waits a moment for those edits, so that it shows all that the asker does.
 	Seen causal.Clock `json:",omitempty"`
 	// Hurry asks for a flush before a receipt, or for a status only once the archive has begun on its declaration.
@@ -133,7 +136,7 @@ func (s *Service) answer(ctx context.Context, out io.Writer, req request) error 
 			return k.folder.CopyBase(out, req.Time, k.task(budget.Repair))
 		case kindReceipt:
 			return reply(k.receipt(ctx, req))
-		case kindList, kindPast:
+		case kindList, kindPast, kindUndo:
 			return reply(k.read(ctx, req))
 		}
 		return errors.New("it does not know that kind of request")

@@ -110,6 +110,7 @@ func (f *follower) followTo(to progress) error {
 
 // seekNeeded returns a cursor at or before the first edit that the log has, and the folder's files lack.
 func (f *follower) seekNeeded() *wal.Cursor {
+	f.folder.BeginPass()
 	log := f.replica.Log()
 	head := log.Head() // first, since what is appended from now on may be missing from what is held
 	var firsts []causal.Dot

@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/history"
 	"depotledger.example/depot/internal/remaking"
+	"depotledger.example/depot/internal/undo"
 )
 
 var errNotReady = errors.New("it is catching up")
@@ -23,6 +24,8 @@ var ErrUnreachable = errors.New("no archive can answer now")
 const (
 	// catchUpMax is how long an archive waits for edits that the asker has, and then for its own log.
 	catchUpMax = time.Second
+	// undoCatchUpMax is the second of those waits for an undo, which cannot go on without the whole log.
+	undoCatchUpMax = 5 * time.Second
 	// answerMax is how long one archive has to answer, if there is another to ask.
 	answerMax = 10 * time.Second
 )
@@ -30,9 +33,10 @@ const (
 // An Answer is what an archive says of the past.
 type Answer struct {
 	Archive causal.MemberID
-	// Either Page or Past is set.
+	// One of these is set, by the kind of question.
 	Page *history.Page `json:",omitempty"`
 	Past *history.Past `json:",omitempty"`
+	Undo *undo.Page    `json:",omitempty"`
 	// Awaited are the members whose edits of that time may have yet to reach the archive.
 	Awaited []causal.MemberID `json:",omitempty"`
 	// Behind says that the archive is cut off or catching up, so that anyone's may.
@@ -52,8 +56,15 @@ func (a *Answer) Limits() history.Limits {
 		return a.Page.Limits
 	} else if a.Past != nil {
 		return a.Past.Limits
+	} else if a.Undo != nil {
+		return a.Undo.Limits
 	}
 	return history.Limits{}
+}
+
+func (a *Answer) answers(kind string) bool {
+	return (a.Page != nil) == (kind == kindList) && (a.Past != nil) == (kind == kindPast) &&
+		(a.Undo != nil) == (kind == kindUndo)
 }
 
 func (a *Answer) refusal() (rank int, err error) {
@@ -87,6 +98,11 @@ func (s *Service) List(ctx context.Context, q history.Query, from causal.MemberI
 // At returns the record of a stored key as it was at a time.
 func (s *Service) At(ctx context.Context, key string, at time.Time) (Answer, error) {
 	return s.best(ctx, request{Kind: kindPast, Key: key, Time: table.EndOf(at)}, 0)
+}
+
+// PlanUndo returns a page of an undo's plans.
+func (s *Service) PlanUndo(ctx context.Context, q undo.Query) (Answer, error) {
+	return s.best(ctx, request{Kind: kindUndo, Undo: &q}, 0)
 }
 
 // best asks the archives in turn, or only one, until an answer could not be bettered.
@@ -148,7 +164,7 @@ func (s *Service) askArchive(ctx context.Context, member causal.MemberID, req re
 	a := &Answer{}
 	if err := s.ask(ctx, member, req, a); err != nil {
 		return nil, err
-	} else if rank, _ := a.refusal(); rank == 0 && (a.Page == nil) == (a.Past == nil) {
+	} else if rank, _ := a.refusal(); rank == 0 && !a.answers(req.Kind) {
 		return nil, errors.New("its answer is malformed")
 	}
 	return a, nil
@@ -169,11 +185,16 @@ func (s *Service) awaitClock(ctx context.Context, seen causal.Clock, most time.D
 
 // catchUp returns the clock by which to name gaps. The folder has had all that the log has of it, unless the follower
 // is held up, and what that has yet to read is then a gap too.
-func (k *keeper) catchUp(ctx context.Context) (causal.Clock, error) {
+// An undo is refused across a gap, so it is told to try again instead.
+func (k *keeper) catchUp(ctx context.Context, kind string) (causal.Clock, error) {
 	clock, head := k.replica.Clock(), k.replica.Log().Head()
-	ctx, cancel := context.WithTimeout(ctx, catchUpMax)
+	patience := catchUpMax
+	if kind == kindUndo {
+		patience = undoCatchUpMax
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = k.progressed.Until(ctx, func() (bool, error) {
+	err := k.progressed.Until(ctx, func() (bool, error) {
 		followed := k.followed.Load()
 		done := followed != nil && followed.position >= head
 		if !done {
@@ -181,7 +202,16 @@ func (k *keeper) catchUp(ctx context.Context) (causal.Clock, error) {
 		}
 		return done, nil
 	})
+	if err != nil && kind == kindUndo {
+		return nil, errNotReady
+	}
 	return k.replica.Origins().Whole(clock)
+}
+
+func (req *request) malformed() bool {
+	unusable := func(q *history.Query) bool { return q == nil || len(q.Keys) == 0 || q.Limit < 1 }
+	return req.Kind == kindList && unusable(req.Query) ||
+		req.Kind == kindUndo && (req.Undo == nil || unusable(&req.Undo.Edits) || req.Undo.Edits.Author == nil)
 }
 
 // read answers a question about the past.
@@ -190,12 +220,12 @@ func (k *keeper) read(ctx context.Context, req request) (a Answer, err error) {
 		return a, errNotReady
 	} else if len(k.folder.Bases()) == 0 {
 		return a, errNotAnArchive
-	} else if req.Kind == kindList && (req.Query == nil || len(req.Query.Keys) == 0 || req.Query.Limit < 1) {
+	} else if req.malformed() {
 		return a, errors.New("its query is malformed")
 	}
 	lacking := k.awaitClock(ctx, req.Seen, catchUpMax)
-	now := history.Present{Makings: k.makings}
-	if now.Followed, err = k.catchUp(ctx); err != nil {
+	followed, err := k.catchUp(ctx, req.Kind)
+	if err != nil {
 		return a, err
 	}
 	select {
@@ -208,20 +238,26 @@ func (k *keeper) read(ctx context.Context, req request) (a Answer, err error) {
 		return a, err
 	}
 	defer k.replica.Leave()
-	chosen, until := func(key string) bool { return key == req.Key }, req.Time
-	if req.Kind == kindList {
-		chosen, until = req.Query.Chooses, req.Query.Until
+	// The present is read after a view is taken, so that it covers all of that which has not been lost.
+	present := func() history.Present {
+		cover := k.replica.Origins().With(k.replica.Clock())
+		return history.Present{Cover: cover, Followed: followed, Makings: k.makings}
 	}
-	view := k.folder.View(chosen)
-	defer view.Close()
-	// The cover is read after the view, so that it covers all that has not been lost.
-	now.Cover = k.replica.Origins().With(k.replica.Clock())
-	if req.Kind == kindList {
-		a.Page = &history.Page{}
-		*a.Page, err = history.List(view, now, *req.Query)
-	} else {
-		a.Past = &history.Past{}
-		*a.Past, err = history.At(view, now, req.Key, req.Time)
+	until := table.Never
+	switch req.Kind {
+	case kindList:
+		view := k.folder.View(req.Query.Chooses)
+		defer view.Close()
+		a.Page, until = &history.Page{}, req.Query.Until
+		*a.Page, err = history.List(view, present(), *req.Query)
+	case kindPast:
+		view := k.folder.View(func(key string) bool { return key == req.Key })
+		defer view.Close()
+		a.Past, until = &history.Past{}, req.Time
+		*a.Past, err = history.At(view, present(), req.Key, req.Time)
+	case kindUndo:
+		a.Undo = &undo.Page{}
+		*a.Undo, err = undo.PlanPage(ctx, k.folder, present, *req.Undo)
 	}
 	if slices.ContainsFunc(refusals, func(known error) bool { return errors.Is(err, known) }) {
 		a, err = Answer{Refusal: err.Error()}, nil

@@ -28,7 +28,8 @@ type Difference struct {
 	Before, After [][]byte
 }
 
-func (d *Difference) bytes() (n int) {
+// Bytes returns about how much memory d takes.
+func (d *Difference) Bytes() (n int) {
 	const valueBytes = 32
 	for _, value := range slices.Concat(d.Before, d.After) {
 		n += valueBytes + len(value)
@@ -89,7 +90,7 @@ func (l *lister) fieldsOf(s *state) fields {
 	record, f := l.record(s), fields{}
 	if !document.IsKey(s.key) {
 		for _, v := range record.Versions {
-			f[""] = append(f[""], spell(v.Value))
+			f[""] = append(f[""], Spell(v.Value))
 		}
 		return f
 	}
@@ -107,7 +108,8 @@ func (l *lister) fieldsOf(s *state) fields {
 	return f
 }
 
-func spell(value []byte) (text []byte) {
+// Spell returns a plain value as a Difference has it.
+func Spell(value []byte) (text []byte) {
 	if utf8.Valid(value) {
 		text, _ = jsontext.AppendQuote(nil, value)
 	} else {
@@ -139,7 +141,7 @@ func (l *lister) differences(before, after fields) []Difference {
 	diff := []Difference{}
 	for _, path := range slices.Sorted(maps.Keys(changed)) {
 		diff = append(diff, Difference{path, before[path], after[path]})
-		l.bytes += diff[len(diff)-1].bytes()
+		l.bytes += diff[len(diff)-1].Bytes()
 	}
 	return diff
 }

@@ -289,7 +289,7 @@ func (p *Page) Memory() (bytes int) {
 	for _, e := range p.Edits {
 		bytes += editBytes + len(e.Key) + len(e.Value)
 		for _, d := range e.Diff {
-			bytes += d.bytes()
+			bytes += d.Bytes()
 		}
 	}
 	return bytes

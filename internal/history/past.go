@@ -72,14 +72,21 @@ func (r *reader) stateBefore(end table.Position, orFirst bool) (*state, error) {
 			return s, r.readEdits(s, end)
 		}
 	}
-	if last := r.view.Bases[len(r.view.Bases)-1]; !last.Base.Whole && last.Base.Time < end.Time {
-		return nil, ErrNoBaseYet
-	} else if later := r.bases(end.Key, 0, true); len(later) > 0 {
-		return nil, tooEarly(later[0].Base.Time)
-	} else if first := r.firstBase().Base.Time; end.Time <= first {
-		return nil, tooEarly(first)
+	name, _ := folder.ClientKey(end.Key)
+	return nil, r.whyNoBase(keyset.Set{name}, end.Time)
+}
+
+// whyNoBase returns the error for some keys that have no usable base before a time.
+func (r *reader) whyNoBase(keys keyset.Set, before table.Time) error {
+	usable := slices.IndexFunc(r.view.Bases, func(base *folder.File) bool { return base.Readable() && base.HasKeys(keys) })
+	if last := r.view.Bases[len(r.view.Bases)-1]; !last.Base.Whole && last.Base.Time < before {
+		return ErrNoBaseYet
+	} else if usable >= 0 {
+		return tooEarly(r.view.Bases[usable].Base.Time)
+	} else if first := r.firstBase().Base.Time; before <= first {
+		return tooEarly(first)
 	}
-	return nil, ErrNoBaseYet
+	return ErrNoBaseYet
 }
 
 func (r *reader) baseHasLost(base *folder.File) bool {

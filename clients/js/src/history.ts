@@ -100,7 +100,7 @@ const archivesPath = "/v1/archives";
 /** How long a member may wait for the archives' statuses. */
 const statusesMs = 10_000;
 
-const spell = (time?: Date | string) => (time instanceof Date ? time.toISOString() : time);
+export const spell = (time?: Date | string) => (time instanceof Date ? time.toISOString() : time);
 
 /** A part of {@link Client}. */
 export class HistoryCalls extends AccessCalls {

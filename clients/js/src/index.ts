@@ -14,3 +14,4 @@ export { Tablet } from "./tablet/tablet.js";
 export type { PendingSave, TabletOptions, TabletSettings, TabletStatus } from "./tablet/tablet.js";
 export type { Token } from "./token.js";
 export type { ClientOptions } from "./transport.js";
+export type { LeftField, UndoOp, UndoOptions, UndoPage } from "./undo.js";

@@ -53,6 +53,7 @@ type Folder struct {
 	contents *contents
 	live     *Memtable   // or nil
 	frozen   []*Memtable // oldest first
+	pass     table.Pass
 }
 
 // A File is a table or a base on the disk.

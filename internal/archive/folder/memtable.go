@@ -57,12 +57,13 @@ func NewMemtable(prefixes keyset.Set) *Memtable {
 	return &Memtable{prefixes: prefixes, began: time.Now(), origins: map[causal.Origin]*originTimes{}}
 }
 
-func (m *Memtable) add(b *causal.Batch, at table.Time) {
+func (m *Memtable) add(b *causal.Batch, at table.Time, arrival table.Arrival) {
 	const batchBytes = 32
 	for i := range b.Edits {
 		if Keeps(m.prefixes, b.Edits[i].Key) {
-			m.rows = append(m.rows, table.RowOf(b, i, at))
-			m.bytes += m.rows[len(m.rows)-1].Memory()
+			row := table.RowOf(b, i, at)
+			row.Arrival = arrival
+			m.rows, m.bytes = append(m.rows, row), m.bytes+row.Memory()
 		}
 	}
 	o, after, through := m.origins[b.First.Origin], b.First.Counter-1, b.Last().Counter
@@ -120,7 +121,8 @@ func (f *Folder) Wants(d causal.Dot) bool {
 }
 
 // Append adds a batch that is wanted to the live memtable, under the newest base's prefixes. The values of those keys
-// must have been decoded, and the folder keeps the batch's memory. One goroutine at a time may call it.
+// must have been decoded, and the folder keeps the batch's memory. One goroutine at a time may call it, with
+// batches in the order of their delivery.
 func (f *Folder) Append(b *causal.Batch, arrived table.Time) {
 	at := f.timeFor(b, arrived, nil)
 	f.mu.Lock()
@@ -128,12 +130,19 @@ func (f *Folder) Append(b *causal.Batch, arrived table.Time) {
 	if f.live == nil {
 		f.live = NewMemtable(f.contents.bases[len(f.contents.bases)-1].Prefixes)
 	}
-	f.live.add(b, at)
+	f.live.add(b, at, f.pass.Next(at))
+}
+
+// BeginPass says that the next batches to be appended may have been delivered before some that already have been.
+func (f *Folder) BeginPass() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.pass = table.Pass{}
 }
 
 // Fill is Append to a memtable of the caller's, for a batch that was in a gap. It was surely made by some time.
 func (f *Folder) Fill(m *Memtable, b *causal.Batch, madeBy table.Time) {
-	m.add(b, f.timeFor(b, madeBy, m))
+	m.add(b, f.timeFor(b, madeBy, m), table.Arrival{})
 }
 
 // Unflushed returns the size and the age of the live memtable, and how many frozen ones await Flush.

@@ -39,6 +39,14 @@ func (f *Folder) viewOf(c *contents) *View {
 
 // View returns the present one. Of the rows that are in memory, it has only those of the chosen keys.
 func (f *Folder) View(chosen func(stored string) bool) *View {
+	if chosen == nil {
+		return f.ViewRows(nil)
+	}
+	return f.ViewRows(func(row *table.Row) bool { return chosen(row.Key) })
+}
+
+// ViewRows is View for a reader that needs only some of a key's rows.
+func (f *Folder) ViewRows(chosen func(*table.Row) bool) *View {
 	f.changing.Lock()
 	f.mu.Lock()
 	v := f.viewOf(f.contents)
@@ -52,7 +60,7 @@ func (f *Folder) View(chosen func(stored string) bool) *View {
 	for i, h := range headers {
 		var some []table.Row
 		for j := 0; chosen != nil && j < len(rows[i]); j++ {
-			if chosen(rows[i][j].Key) {
+			if chosen(&rows[i][j]) {
 				some = append(some, rows[i][j])
 			}
 		}

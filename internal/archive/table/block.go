@@ -31,6 +31,7 @@ const (
 	extrasColumn
 	lengthColumn
 	valueColumn
+	arrivalColumn // the lag, with a low bit which says that another pass follows
 	columns
 )
 
@@ -44,6 +45,7 @@ type blockWriter struct {
 	first   Position
 	key     string
 	millis  int64
+	pass    uint64
 	rows    int
 	near    []causal.Dropped // the block's rows of the present key
 }
@@ -63,7 +65,7 @@ func startMillis(earliest Time) int64 { return (earliest % Never).Millis() }
 func (w *blockWriter) add(r *Row) {
 	c := &w.columns
 	if w.rows == 0 {
-		w.first, w.key = r.Position, ""
+		w.first, w.key, w.pass = r.Position, "", 0
 	}
 	if w.rows++; r.Key == w.key {
 		c[keyColumn] = append(c[keyColumn], 0)
@@ -88,6 +90,12 @@ func (w *blockWriter) add(r *Row) {
 	c[extrasColumn] = codec.AppendBytes(c[extrasColumn], r.Extras)
 	c[lengthColumn] = codec.AppendUint(c[lengthColumn], len(r.Value))
 	c[valueColumn] = append(c[valueColumn], r.Value...)
+	if r.Arrival.Pass == w.pass {
+		c[arrivalColumn] = append(c[arrivalColumn], r.Arrival.lagBits<<1)
+	} else {
+		w.pass = r.Arrival.Pass
+		c[arrivalColumn] = codec.AppendFixed(append(c[arrivalColumn], r.Arrival.lagBits<<1|1), w.pass)
+	}
 	w.near = append(w.near, causal.Dropped{Dot: r.Dot, Stamp: r.Stamp})
 }
 
@@ -170,7 +178,7 @@ func parseBlock(data []byte, firsts []causal.Dot, earliest Time, unpacker *zstd.
 	}
 	rows, c := make([]Row, n), &b.columns
 	b.awaits = make([]causal.Awaited, 0, len(c[awaitsColumn].Rest())/2)
-	key, millis, keyFirst := "", int64(0), 0
+	key, millis, keyFirst, pass := "", int64(0), 0, uint64(0)
 	for i := range rows {
 		if shared := c[keyColumn].Uint(); shared > uint64(len(key))+1 {
 			return nil, codec.ErrMalformed
@@ -184,6 +192,11 @@ func parseBlock(data []byte, firsts []causal.Dot, earliest Time, unpacker *zstd.
 		row.Stamp, row.Index, row.Fold = millis+c[rareColumn].Int(), c[rareColumn].Uint(), c[rareColumn].Bytes()
 		row.Author, row.Awaits = c[authorColumn].Bytes(), b.awaited(rows[keyFirst:i], row.Stamp)
 		row.Extras, row.Value = c[extrasColumn].Bytes(), c[valueColumn].Take(c[lengthColumn].Uint())
+		lag := uint8(c[arrivalColumn].Narrow(1))
+		if lag&1 == 1 {
+			pass = c[arrivalColumn].Fixed()
+		}
+		row.Arrival = Arrival{pass, lag >> 1}
 	}
 	for i := range c {
 		if err := c[i].Done(); err != nil {

@@ -64,6 +64,8 @@ type Row struct {
 	Awaits []causal.Awaited
 	Extras []byte // from causal.Edit.AppendExtras
 	Value  []byte
+	// Arrival is zero unless an archive took the edit from its own log.
+	Arrival Arrival
 	// Fold is an encoded causal.Change, which few edits have. It does all that this row and the table's earlier rows of
 	// the key do, so the past state of a busy record takes few rows to read.
 	Fold []byte

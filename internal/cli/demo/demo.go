@@ -48,6 +48,8 @@ type Demo struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
+	mistakeBegan time.Time // zero if there is no fleet
+
 	mu      sync.Mutex
 	depots  []Depot
 	edgeCut bool
@@ -102,6 +104,9 @@ func (d *Demo) start(ctx context.Context, config Config) (err error) {
 	crews := crews{d.clients, config.Records}
 	if err := crews.stock(ctx); err != nil {
 		return fmt.Errorf("load the sample records: %w", err)
+	}
+	if err := d.makeMistake(ctx, config.Records); err != nil {
+		return fmt.Errorf("run the bad script: %w", err)
 	}
 	if err := d.awaitEdge(ctx); err != nil {
 		return err

@@ -125,13 +125,21 @@ func showPastEdit(t *terminal.Terminal, e client.PastEdit) {
 	if len(e.Diff) == 0 && len(e.Value()) > 0 {
 		t.Printf("    %s\n", display.Preview(e.Value()))
 	}
-	for _, d := range e.Diff {
-		name := ""
-		if d.Path != "" {
-			name = display.Preview([]byte(d.Path)) + ": "
-		}
-		t.Printf("    %s%s -> %s\n", name, spellValues(d.Before), spellValues(d.After))
+	showDiff(t, e.Diff)
+}
+
+func showDiff(t *terminal.Terminal, diff []client.Difference) {
+	for _, d := range diff {
+		t.Printf("    %s%s -> %s\n", fieldName(d.Path), spellValues(d.Before), spellValues(d.After))
 	}
+}
+
+// fieldName returns what comes before a field's values, which is nothing for a plain value.
+func fieldName(path string) string {
+	if path == "" {
+		return ""
+	}
+	return display.Preview([]byte(path)) + ": "
 }
 
 func spellValues(values []json.RawMessage) string {

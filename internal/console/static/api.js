@@ -127,6 +127,11 @@ export class Client {
     return this.#text(path, { signal });
   }
 
+  // post is text for a call that has a body, and writes nothing.
+  async post(path, body, signal) {
+    return this.#text(path, { method: "POST", body, signal });
+  }
+
   // stream returns an answer whose body may take any time to read.
   stream(path, options = {}) {
     return this.#send(path, options);

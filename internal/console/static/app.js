@@ -11,11 +11,12 @@ import { Network } from "./network.js";
 import { useRates } from "./rate.js";
 import { Records } from "./records.js";
 import { forget, recall, remember } from "./storage.js";
+import { Undo } from "./undo.js";
 
 const statusEveryMs = 2000;
 // A depot answers for its status within a second or so, whatever its disk is doing.
 const statusTimeoutMs = 10_000;
-const views = { network: "Network", documents: "Documents", records: "Values", files: "Files", conflicts: "Conflicts", indexes: "Indexes" };
+const views = { network: "Network", documents: "Documents", records: "Values", files: "Files", conflicts: "Conflicts", indexes: "Indexes", undo: "Undo" };
 
 const Brand = () => html`<span class="brand"><img src="console/icon.svg" alt="" />Depot Ledger</span>`;
 
@@ -81,7 +82,7 @@ function Console({ api, onSignOut }) {
     <header class="top">
       <${Brand} />
       <nav aria-label="Views">
-        ${Object.entries(views).filter(([id]) => id !== "indexes" || !status?.edge).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
+        ${Object.entries(views).filter(([id]) => id !== "undo" && (id !== "indexes" || !status?.edge)).map(([id, name]) => html`<a href=${link({ view: id })} aria-current=${id === view ? "page" : null}>
           ${name}${id === "conflicts" && conflicts > 0 && html` <span class="badge">${number(conflicts)}</span>`}
         </a>`)}
       </nav>
@@ -102,6 +103,7 @@ function Console({ api, onSignOut }) {
       ${view === "network"
         ? status && html`<${Network} api=${api} status=${status} silence=${silence} rates=${rates} />`
         : view === "files" ? html`<${Files} api=${api} route=${route} onWritten=${() => setWrites((n) => n + 1)} />`
+        : view === "undo" ? html`<${Undo} api=${api} route=${route} />`
         : view === "indexes" ? status && html`<${Indexes} api=${api} indexes=${status.indexes ?? []} onChanged=${() => setWrites((n) => n + 1)} />`
         : html`<${Records} key=${view} api=${api} route=${route} status=${status} onWritten=${written} onCounted=${setListedConflicts} />`}
     </main>`;

@@ -1,5 +1,5 @@
 // A record's past edits, with what each changed. It asks an archive only while it is open.
-import { html, Problem, Saved, useState, useTask } from "./ui.js";
+import { html, link, Problem, Saved, useState, useTask } from "./ui.js";
 import { count, excerpt, moment } from "./format.js";
 import { label, readDocument } from "./fields.js";
 import { compact, elements, fields, indent } from "./json.js";
@@ -10,13 +10,17 @@ const pageEdits = 20, charactersMax = 200, gapsShown = 5;
 function readPage(json) {
   const page = JSON.parse(json);
   elements(fields(compact(json)).get("changes")).forEach((change, i) => {
-    elements(fields(change).get("diff") ?? "[]").forEach((difference, j) => {
-      const text = fields(difference);
-      const [before, after] = [elements(text.get("before")), elements(text.get("after"))];
-      Object.assign(page.changes[i].diff[j], { before, after });
-    });
+    keepText(page.changes[i].diff, fields(change).get("diff") ?? "[]", "before", "after");
   });
   return page;
+}
+
+// keepText replaces some lists of values, in each of some parsed objects, by their texts in the objects' JSON.
+export function keepText(objects, json, ...names) {
+  elements(json).forEach((object, i) => {
+    const text = fields(object);
+    for (const name of names) objects[i][name] = elements(text.get(name));
+  });
 }
 
 const ofDocument = (change) => change.op === "patch" || change.op === "delete_doc";
@@ -74,7 +78,7 @@ const spellGap = ({ edits, member, since, until }) =>
   [`${count(edits, "edit")} of ${member}`, since && `after ${moment(since)}`, until && `before ${moment(until)}`]
     .filter(Boolean).join(" ");
 
-function Coverage({ page: { archive, gaps, more_gaps: unlisted = 0, awaited, behind } }) {
+export function Coverage({ page: { archive, gaps, more_gaps: unlisted = 0, awaited, behind } }) {
   const others = gaps.length + unlisted - gapsShown;
   const lacks = gaps.slice(0, gapsShown).map(spellGap).concat(others > 0 ? `and ${count(others, "more gap")}` : []);
   const away = awaited.slice(0, gapsShown).join(", ")
@@ -100,18 +104,23 @@ function Edit({ api, change, docs }) {
       ${change.lost && html`<span class="badge">lost from the cluster</span>`}
       ${docs && html`<button class="plain end" aria-pressed=${shown} onClick=${() => setShown(!shown)}>
         As it was</button>`}
+      ${change.author && html`<a class=${docs ? "" : "end"} href=${undoLink(change)}>Undo…</a>`}
     </p>
-    ${change.diff?.length > 0 && html`<table><tbody>${change.diff.map(({ path, before, after }) => html`<tr>
-      <th scope="row">${path ? label(path) : "value"}</th>
-      <td><${Values} as="del" values=${before} /></td>
-      <td aria-label="became">→</td>
-      <td><${Values} as="ins" values=${after} /></td>
-    </tr>`)}</tbody></table>`}
+    ${change.diff?.length > 0 && html`<${Changes} diff=${change.diff} />`}
     ${change.diff?.length === 0 && html`<p class="quiet">It changed nothing that a reader sees.</p>`}
     ${!change.diff && html`<p class="quiet">What it changed cannot be worked out.</p>`}
     ${shown && html`<${AsItWas} api=${api} name=${change.key} time=${change.time} />`}
   </li>`;
 }
+
+const undoLink = ({ author, key, time }) => link({ view: "undo", author, prefix: key, since: time, until: time });
+
+export const Changes = ({ diff, between }) => html`<table><tbody>${diff.map(({ path, before, after }) => html`<tr>
+  <th scope="row">${path ? label(path) : "value"}</th>
+  <td><${Values} as=${between ? "ins" : "del"} values=${before} /></td>
+  <td aria-label=${between ?? "became"}>${between ?? "→"}</td>
+  <td><${Values} as=${between ? "del" : "ins"} values=${after} /></td>
+</tr>`)}</tbody></table>`;
 
 const Values = ({ as, values }) => values.length === 0
   ? html`<span class="quiet">none</span>`

@@ -9,10 +9,12 @@ from .patch import inc, maximum, minimum
 from .queries import Group, Index
 from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Upload, Written
 from .seals import Seal
+from .undo import LeftField, UndoOp, UndoPage
 
 __all__ = [
     "Change", "Changes", "Client", "Conflict", "Coverage", "DepotError", "Difference", "Document", "Event",
     "FieldValue", "Gap", "Group", "HistoryPage", "Index", "Item", "Op", "OutcomeUnknown", "PastChange", "Records",
     "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
     "File", "FileItem", "FileReader", "Seal", "Upload",
+    "LeftField", "UndoOp", "UndoPage",
 ]

@@ -19,6 +19,7 @@ from .records import Changes, Document, Event, Item, Json, Op, Records, Written
 from .seals import SealCalls
 from .spelling import encode, loads
 from .transport import QUERY_PATH, READ_PATH, Token, Transport, backoff, worth_retrying
+from .undo import UndoCalls
 
 # A quiet watch carries a comment every 15 seconds, so a longer silence is a dead connection.
 WATCH_SILENCE_SECONDS = 45
@@ -31,7 +32,7 @@ PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 LATER_PAGE_SIZE = 1000
 
 
-class Client(FileCalls, HistoryCalls, SealCalls):
+class Client(FileCalls, HistoryCalls, SealCalls, UndoCalls):
     """A client that is pinned to one replica.
 
     It carries the replica's session from call to call, so it reads its own writes. Failed calls are

@@ -95,26 +95,26 @@ class HistoryCalls:
         after: str = "",
     ) -> Iterator[HistoryPage]:
         """Yields pages of the past edits of one key, or of a prefix. Look at each page's ``coverage``."""
-        times = {name: _spell(time) for name, time in (("since", since), ("until", until)) if time}
+        times = {name: spell_time(time) for name, time in (("since", since), ("until", until)) if time}
         include = "diff" if diffs else None
         chosen = {"key": key, "prefix": prefix, "author": author, "include": include, "limit": page_size}
         query = {name: value for name, value in chosen.items() if value is not None} | times
         while True:
             data = self._transport.call("GET", "/v1/history?" + urlencode({**query, "after": after}))[0]
             after = data.get("next", "")
-            yield HistoryPage([_past_change(change) for change in data["changes"]], after, _coverage(data))
+            yield HistoryPage([_past_change(change) for change in data["changes"]], after, parse_coverage(data))
             if not after:
                 return
 
     def get_doc_at(self, key: str, at: datetime) -> tuple[Document, Coverage]:
         """Returns the merge of a document's edits that had been made by a time, at any site. It has no context."""
         data = self._read_at("docs", key, at)
-        return records.parse_document(data), _coverage(data)
+        return records.parse_document(data), parse_coverage(data)
 
     def get_at(self, key: str, at: datetime) -> tuple[Item, Coverage]:
         """As :meth:`get_doc_at`, for a key's values."""
         data = self._read_at("kv", key, at)
-        return records.parse_item(data), _coverage(data)
+        return records.parse_item(data), parse_coverage(data)
 
     def set_archives(self, members: Sequence[str], *, prefixes: Sequence[str] = ("",), keep: str = "90d") -> Json:
         """Declares the cluster's archives, in place of any others. Like the next two, it needs the admin right."""
@@ -134,17 +134,17 @@ class HistoryCalls:
         self._transport.call("DELETE", _ARCHIVES_PATH, parse=bytes)
 
     def _read_at(self, space: str, key: str, at: datetime) -> Json:
-        data: Json = self._transport.call("GET", f"/v1/{space}/?" + urlencode({"key": key, "at": _spell(at)}))[0]
+        data: Json = self._transport.call("GET", f"/v1/{space}/?" + urlencode({"key": key, "at": spell_time(at)}))[0]
         if data["key"] != key:
             raise DepotError("bad_key", f"asked for {key!r}, and a proxy answered for {data['key']!r}")
         return data
 
 
-def _spell(time: datetime) -> str:
+def spell_time(time: datetime) -> str:
     return (time if time.tzinfo else time.astimezone()).isoformat()
 
 
-def _coverage(data: Json) -> Coverage:
+def parse_coverage(data: Json) -> Coverage:
     time = records.optional_time
     gaps = [Gap(g["member"], g["edits"], g["first"], time(g, "since"), time(g, "until")) for g in data["gaps"]]
     begins = datetime.fromisoformat(data["begins"].replace("Z", "+00:00"))
@@ -152,7 +152,11 @@ def _coverage(data: Json) -> Coverage:
     return Coverage(data["archive"], begins, gaps, data.get("more_gaps", 0), data["awaited"], behind, prefixes)
 
 
+def parse_diff(data: list[Json]) -> list[Difference]:
+    return [Difference(d["path"], d["before"], d["after"]) for d in data]
+
+
 def _past_change(data: Json) -> PastChange:
-    diff = [Difference(d["path"], d["before"], d["after"]) for d in data["diff"]] if "diff" in data else None
+    diff = parse_diff(data["diff"]) if "diff" in data else None
     stamp, lost = records.optional_time(data, "stamp"), data.get("lost", False)
     return PastChange(records.parse_change(data), data["replaces"], data.get("entered_as", ""), stamp, lost, diff)
