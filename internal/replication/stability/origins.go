@@ -66,11 +66,22 @@ func (b block) unpack(counters []uint64) {
 // dots yields a clock's entries, apart from those that are stable or retired.
 func (o *origins) dots(clock packed) iter.Seq[causal.Dot] {
 	return func(yield func(causal.Dot) bool) {
+		clock.entries(func(e entry) bool { return o.settled(e) || yield(o.dot(e)) })
+	}
+}
+
+// authored is dots, for one member's origins.
+func (o *origins) authored(clock packed, author causal.MemberID) iter.Seq[causal.Dot] {
+	return func(yield func(causal.Dot) bool) {
 		clock.entries(func(e entry) bool {
-			d := o.dot(e)
-			return d.Counter <= o.stable[e.number] || o.retired != nil && d.Counter <= o.retired.Last(d.Origin) || yield(d)
+			return o.list[e.number].Member() != author || o.settled(e) || yield(o.dot(e))
 		})
 	}
+}
+
+// settled reports whether an entry is stable or retired.
+func (o *origins) settled(e entry) bool {
+	return e.counter <= o.stable[e.number] || o.retired != nil && e.counter <= o.retired.Last(o.list[e.number])
 }
 
 // onDisk yields what a report shows to be on its author's disk, apart from what is stable or retired.

@@ -70,21 +70,21 @@ func (t *Tracker) count(id causal.MemberID, m *member, r Round) {
 
 // disowns reports whether a member's latest report lacks own edits that its oldest waits for. They were lost with a disk, and may never come.
 func (t *Tracker) disowns(id causal.MemberID, m *member, clock causal.Clock) bool {
-	obtainable := clock.OfMember(id)
-	for d := range t.origins.dots(m.clock) {
-		obtainable.Raise(d)
+	latest := causal.ClockOf(slices.Collect(t.origins.authored(m.clock, id)))
+	for d := range t.origins.authored(m.oldest.clock, id) {
+		if !clock.Covers(d) && !latest.Covers(d) {
+			return true
+		}
 	}
-	return !t.authorDelivered(id, m.oldest.clock, obtainable)
+	return false
 }
 
 // Authored returns the unstable edits that some members have made, by their own latest reports.
 func (t *Tracker) Authored(members iter.Seq[causal.MemberID]) causal.Clock {
 	edits := causal.Clock{}
 	for id := range members {
-		for d := range t.origins.dots(t.latest(id).clock) {
-			if d.Origin.Member() == id {
-				edits.Raise(d)
-			}
+		for d := range t.origins.authored(t.latest(id).clock, id) {
+			edits.Raise(d)
 		}
 	}
 	return edits
@@ -92,8 +92,8 @@ func (t *Tracker) Authored(members iter.Seq[causal.MemberID]) causal.Clock {
 
 // authorDelivered reports whether clock has all that is claimed of one author's edits.
 func (t *Tracker) authorDelivered(author causal.MemberID, claimed packed, clock causal.Clock) bool {
-	for d := range t.origins.dots(claimed) {
-		if d.Origin.Member() == author && !clock.Covers(d) {
+	for d := range t.origins.authored(claimed, author) {
+		if !clock.Covers(d) {
 			return false
 		}
 	}
