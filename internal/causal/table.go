@@ -62,6 +62,15 @@ func (t *Table[T]) All(yield func(Origin, T) bool) {
 	}
 }
 
+// Memory returns what a lookup may read, for package prefetch, or nothing if that is more than a few kilobytes.
+func (t *Table[T]) Memory() []tableSlot[T] {
+	const slotsMax = 128
+	if len(t.slots) > slotsMax {
+		return nil
+	}
+	return t.slots
+}
+
 // Clear empties t, and keeps its memory.
 func (t *Table[T]) Clear() {
 	if t.used > 0 {

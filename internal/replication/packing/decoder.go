@@ -6,6 +6,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // reusedBytesMax keeps the buffers of one large frame from being held for good.
@@ -26,6 +27,7 @@ func NewDecoder(books *Codebooks) *Decoder { return &Decoder{codebooks: books} }
 // Batches returns a frame's batches, which share its memory. The caller may keep their bytes, and the slice until the
 // next call. It must parse them, since the decoder checks only the packing.
 func (d *Decoder) Batches(frame []byte) ([]packed.Batch, error) {
+	prefetch.All(d.hashes.Memory())
 	clear(d.batches)
 	r, plain, batches := codec.NewReader(frame), d.plain[:0], d.batches[:0]
 	for r.More() && !r.Failed() {

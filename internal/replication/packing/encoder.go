@@ -4,6 +4,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/codec"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/storage/wal"
 )
 
@@ -34,6 +35,9 @@ func NewEncoder(books *Codebooks) *Encoder { return &Encoder{codebooks: books} }
 
 // Append appends to a frame the batch of a log's entry. To copy one, it need not touch its plain bytes.
 func (e *Encoder) Append(frame []byte, entry *wal.Entry) []byte {
+	if len(frame) == 0 {
+		prefetch.All(e.hashes.Memory())
+	}
 	plain := entry.Batch
 	if len(plain) >= max(plainBytesMin, entry.Edits*plainEditBytesMin) {
 		e.loan = plain

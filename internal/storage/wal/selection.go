@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 const (
@@ -164,6 +165,8 @@ func (s *Selection) Passed() uint64 {
 // After an error the entries still count, the origins that it concerns are among the Gaps, and the others go on.
 func (s *Selection) Next(bytes int) (entries []Entry, more bool, err error) {
 	defer s.sealed.closeFile()
+	prefetch.All(s.numbers.Memory())
+	prefetch.All(s.cursors[:min(len(s.cursors), 64)])
 	clear(s.yielded)
 	s.yielded = s.yielded[:0]
 	synced := s.log.Synced()
