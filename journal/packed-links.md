@@ -43,7 +43,7 @@ At first a link was sent any codebook that enough of its batches came with, so t
 
 A batch whose codebook a link lacked was packed with the link's newest, which might be any. The neighbour relayed it so, and sent that codebook on. Small ones, which are the early and poor ones, qualified soonest, and crowded the current one out of the four slots.
 
-`TestARelayingFleetOfManyOriginsSettlesOnShortEdits` has 36 members and 600 origins. An edit took 45 and 49 bytes there, and now takes 34, where one good codebook gives 33. Among 144 it took 35. **The cure has not run on 600 real members.**
+`TestARelayingFleetOfManyOriginsSettlesOnShortEdits` has 36 members and 600 origins. An edit took 45 and 49 bytes there, and now takes 34, where one good codebook gives 33. Among 144 it took 35. **The cure has run on [50 real members](what-links-still-cost.md#the-codebooks-on-real-processes), and not on 600.**
 
 ## One timer for all links
 
