@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io/fs"
 
-	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 )
 
@@ -21,7 +20,7 @@ const (
 
 // Run keeps the files up to date until the replica closes.
 func (s *Store) Run() {
-	for s.keep(); signal.Sleep(s.eng.Context(), s.eng.Options().Round); {
+	for s.keep(); s.toKeep.Await(s.eng.Context(), s.eng.Options().Round); {
 		s.keep()
 	}
 }
@@ -37,10 +36,7 @@ func (s *Store) BeforeFlush() {
 func (s *Store) keep() {
 	ctx, cancel := context.WithTimeout(s.eng.Context(), s.eng.Options().Round)
 	defer cancel()
-	if s.loading.LockContext(ctx) == nil {
-		defer s.loading.Unlock()
-		_ = s.refresh(ctx, s.eng.PolicyChanges()) // a call that needs the declarations meets the same error
-	}
+	_ = s.lockAndRefresh(ctx, s.eng.PolicyChanges()) // a call that needs the declarations meets the same error
 }
 
 // saveFiles needs the loading lock.
@@ -48,6 +44,9 @@ func (s *Store) saveFiles() {
 	now := s.last.Load()
 	if now != s.saved && now.sound() && errors.Join(s.save(schemasFile, now.snapshot.All(Schemas)), s.saveHeard(now)) == nil {
 		s.saved = now
+	}
+	if now != nil && s.kept.Swap(now.hearings) != now.hearings {
+		s.tried.Send()
 	}
 }
 

@@ -1,15 +1,20 @@
 package declared
 
 import (
+	"context"
 	"encoding/json"
 	"maps"
 	"slices"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 )
 
 // A member that takes no edits, or whose neighbours take none, hears the declarations from a neighbour ahead of their records.
-// What it has heard is merged with its own records until those have it all. None of this waits for the disk.
+// What it has heard is merged with its own records until those have it all. No link waits for the disk.
+
+// keepWait bounds how long what has been heard waits for the disk. It then holds all the same.
+const keepWait = time.Second
 
 // Offered covers the versions that this member can tell others of. It is empty while its records cannot be read.
 func (s *Store) Offered() causal.Clock {
@@ -55,11 +60,20 @@ func (s *Store) Hear(text []byte) error {
 	if err := json.Unmarshal(text, &news); err != nil || s.last.Load() == nil {
 		return err
 	}
+	defer s.toKeep.Send()
 	return s.update(func(next *loaded) {
 		if next.sound() {
 			next.heard = new(next.merged.join(news.without(next.lost)))
+			next.hearings, next.heardAt = next.hearings+1, time.Now()
 		}
 	})
+}
+
+// awaitKept comes before a caller goes by what has been heard, or a crash could allow what that has refused.
+func (s *Store) awaitKept(ctx context.Context, l *loaded) {
+	ctx, cancel := context.WithDeadline(ctx, l.heardAt.Add(keepWait))
+	defer cancel()
+	_ = s.tried.Until(ctx, func() (bool, error) { return s.kept.Load() >= l.hearings, nil })
 }
 
 // Unrecorded returns the edits that are in force here only because they were heard of, or that were until a restart.

@@ -41,3 +41,20 @@ func TestWhatIsHeardIsWhatTheEditsWouldHaveMade(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatHasBeenHeardAndShownOutlivesACrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		writer, listener := NewDepot(t, 1), NewDepot(t, 2)
+		for version := range 3 {
+			Must(t, change(t, writer, "fitter", fmt.Appendf(nil, `{"v":%d}`, version)))
+			current(t, listener)
+			synctest.Wait()
+			Must(t, listener.Declarations().Hear(writer.Declarations().NewsFor(listener.Declarations().Seen())))
+			shown := current(t, listener).Digest()
+			listener = listener.Crash()
+			if want := current(t, writer).Digest(); shown != want || current(t, listener).Digest() != want {
+				t.Fatalf("version %d was not shown, or the crash has taken it back", version)
+			}
+		}
+	})
+}

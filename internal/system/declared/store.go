@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/engine"
@@ -41,6 +42,10 @@ type Store struct {
 
 	loading signal.Mutex // guards saved
 	saved   *loaded      // that the files have
+
+	toKeep signal.Nudge     // is sent when news has been heard
+	kept   atomic.Uint64    // the hearings that the files have, or have failed to take
+	tried  signal.Broadcast // is sent when that may have risen
 }
 
 // loaded is what a load found, and what has been heard since.
@@ -51,6 +56,8 @@ type loaded struct {
 	heard     *ledger      // nil unless own lacks some of it
 	lost      causal.Clock // edits that were heard of, and have been given up
 	forgotten causal.Clock // edits that an earlier run heard of, and had no room to keep
+	hearings  uint64       // since the start
+	heardAt   time.Time    // of the last
 
 	merged   ledger    // of own and heard
 	snapshot *Snapshot // of that
@@ -60,7 +67,7 @@ func (l *loaded) sound() bool { return l != nil && l.damage == nil }
 
 // NewStore reads nothing yet.
 func NewStore(eng *engine.Engine, db *kv.DB) *Store {
-	return &Store{eng: eng, db: db, loading: signal.NewMutex(), changing: signal.NewMutex()}
+	return &Store{eng: eng, db: db, loading: signal.NewMutex(), changing: signal.NewMutex(), toKeep: signal.NewNudge()}
 }
 
 // Last returns the snapshot that was last read, or None, without waiting.
@@ -74,19 +81,25 @@ func (s *Store) Last() *Snapshot {
 // Current returns a snapshot with every change that the replica has applied, whether by an edit, a state delta or a repair, or has heard of.
 // It returns the same pointer until a declaration changes. With an error it returns Last.
 func (s *Store) Current(ctx context.Context) (*Snapshot, error) {
-	wanted := s.eng.PolicyChanges()
-	if last := s.last.Load(); last != nil && last.changes >= wanted {
-		return last.snapshot, last.damage
+	wanted, last := s.eng.PolicyChanges(), s.last.Load()
+	if last == nil || last.changes < wanted {
+		if err := s.lockAndRefresh(ctx, wanted); err != nil {
+			return s.Last(), err
+		}
+		last = s.last.Load()
 	}
+	if s.kept.Load() < last.hearings {
+		s.awaitKept(ctx, last)
+	}
+	return last.snapshot, last.damage
+}
+
+func (s *Store) lockAndRefresh(ctx context.Context, wanted uint64) error {
 	if err := s.loading.LockContext(ctx); err != nil {
-		return s.Last(), s.eng.Explain(err)
+		return s.eng.Explain(err)
 	}
 	defer s.loading.Unlock()
-	if err := s.refresh(ctx, wanted); err != nil {
-		return s.Last(), err
-	}
-	last := s.last.Load()
-	return last.snapshot, last.damage
+	return s.refresh(ctx, wanted)
 }
 
 // refresh loads the records, unless it has since there were so many changes. It needs the loading lock.
