@@ -86,7 +86,7 @@ Of 26 seeds that were played to their end, 25 were live again within 58 s, and 1
 **Seed 19 was a trap for one member,** and is now always played. Ten of 69 members had a tenth of a core during a surge, and fell off the end of their neighbours' logs. The last of them took no state delta for 110 s, and was two minutes behind when the load ended.
 
 It could always fetch a few origins from their authors' own logs, by bridges. Each that moved began the wait for logs again, though the other origins waited for those, and it received only half of the load.
-The wait now begins again only if the member lacks no more than when it began. That fleet is live after 52 s.
+The wait now begins again only if the member lacks no more than when it began. That fleet is live after 52 s, and those of seeds 1 to 13 within 60.
 
 ## Beside a starved relay
 

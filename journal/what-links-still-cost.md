@@ -55,7 +55,7 @@ These are runs of `bench wide` with documents, in which every member was a [stan
 Summaries and packets weigh more at such low rates. In the benchmark above an edit takes 78 bytes on the wire.
 **So the cure works on real processes, but these runs are too small to show the fault:** old codebooks lingered without it, and then died out. Only a large run can show that the 144 bytes are gone.
 
-Beyond those rates the three cores were full. With 57 members and 1,000 edits a second, two runs had not converged 45 and 60 s after the load was due to end. Each member then had a nineteenth of a core. We found the pause above in their profile, and did not run them again.
+Beyond those rates the three cores were full. With 57 members and 1,000 edits a second, two runs had not converged 45 and 60 s after the load was due to end. Each member then had a nineteenth of a core. We found the pause above in their profile. A run without it, and with more patience, converged after 103 s and lost nothing, so it is not shown to help there.
 
 ## Edits that came twice
 
