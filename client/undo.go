@@ -11,8 +11,8 @@ import (
 // ErrHistoryIncomplete refuses an undo while the archive has a gap.
 const ErrHistoryIncomplete Code = "history_incomplete"
 
-// undoWait is how long a member may take to plan and write one page.
-const undoWait = 20 * time.Second
+// pageWait is how long a member may take to plan and write one page.
+const pageWait = 20 * time.Second
 
 // An UndoQuery chooses one author's edits.
 type UndoQuery struct {
@@ -81,7 +81,7 @@ func (c *Client) Undo(ctx context.Context, q UndoQuery) iter.Seq2[UndoPage, erro
 		for {
 			var page UndoPage
 			req, err := jsonCall(http.MethodPost, "/v1/undo", body)
-			if req.harmless, req.wait = !q.Apply, undoWait; err == nil {
+			if req.harmless, req.wait = !q.Apply, pageWait; err == nil {
 				err = c.do(ctx, req, &page)
 			}
 			if body["after"] = page.Next; !yield(page, err) || err != nil || page.Next == "" {

@@ -1,4 +1,4 @@
-// Declares an archive, reads a record's past from it, and undoes an edit.
+// Declares an archive, reads a record's past from it, undoes an edit, and settles conflicts.
 import assert from "node:assert/strict";
 import { Client } from "depot-ledger";
 
@@ -44,5 +44,14 @@ for (const apply of [false, true]) {
 }
 await assert.rejects(client.undo({ ...chosen, prefix: undefined }).next(), { code: "bad_request" });
 await assert.rejects(client.undo({ ...chosen, dryRun: false }).next(), TypeError);
+
+await client.patch(key, { tread: 29 }, context);
+await client.put(key, "other");
+const decisions = [];
+for await (const page of client.resolve({ prefix: "js/", prefer: "least", apply: true })) {
+  decisions.push(...page.decisions);
+}
+assert.deepEqual(decisions.map((d) => [d.path, d.kept?.value]), [["/tread", 29], [undefined, undefined]]);
+assert.deepEqual((await client.getDoc(key)).doc, { tread: 29 });
 await client.deleteArchives();
 assert.deepEqual((await client.archives()).members, []);

@@ -1,4 +1,4 @@
-"""Declares an archive, reads a record's past from it, and undoes an edit."""
+"""Declares an archive, reads a record's past from it, undoes an edit, and settles conflicts."""
 
 import sys
 import time
@@ -41,5 +41,13 @@ for apply in False, True:
     check.assertEqual((undone[0].applied, undone[0].edits, undone[0].left), (apply, 1, []))
     check.assertEqual(depot.get_doc(key).doc, {"tread": 31 if apply else 30})
 check.assertRaisesRegex(DepotError, "bad_request", next, depot.undo(author=author, since=then))
+
+time.sleep(0.005)
+depot.patch(key, {"tread": 29}, context)
+depot.put(key, b"\xff")
+decisions = [decision for page in depot.resolve("py/", "latest", apply=True) for decision in page.decisions]
+kept = [(d.path, d.kept.value, [side.value for side in d.dropped]) for d in decisions]
+check.assertEqual(kept, [("/tread", 29, [31]), (None, b"\xff", [b"photo"])])
+check.assertEqual(depot.get_doc(key).doc, {"tread": 29})
 depot.delete_archives()
 check.assertEqual(depot.archives()["members"], [])

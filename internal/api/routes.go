@@ -70,6 +70,7 @@ var routes = slices.Concat([]route{
 	{method: "GET", path: historyPath, right: token.Read, name: "history", handle: paged((*call).history),
 		query: historyTerms},
 	{method: "POST", path: undoPath, right: token.Read, name: "undo", handle: paged((*call).undo)},
+	{method: "POST", path: resolvePath, right: token.Read, name: "resolve", handle: paged((*call).resolve)},
 	{method: "GET", path: archivesPath, right: token.Admin, handle: admin(adminCall.getArchives)},
 	{method: "PUT", path: archivesPath, right: token.Admin, handle: admin(adminCall.putArchives)},
 	{method: "DELETE", path: archivesPath, right: token.Admin, handle: admin(adminCall.deleteArchives)},
@@ -110,7 +111,7 @@ var routes = slices.Concat([]route{
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {
 	switch rt.path {
-	case keyPath, docPath, filePath, uploadPath, readPath, validatePath, "/v1/batch":
+	case keyPath, docPath, filePath, uploadPath, readPath, validatePath, resolvePath, "/v1/batch":
 		return true
 	case "/v1/kv", "/v1/docs", "/v1/files", "/v1/watch", "/v1/status", "/v1/members":
 		return rt.method == http.MethodGet

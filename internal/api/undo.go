@@ -160,13 +160,19 @@ func (u *undoCall) Write(plans []*undo.Plan) error {
 	return err
 }
 
-// Refusal takes any 4xx to be about a key, unless it is about the caller or this member.
 func (u *undoCall) Refusal(err error) (undo.Reason, string) {
+	p := refusalOfKey(err)
+	return undo.Reason(p.Code), p.Detail
+}
+
+// refusalOfKey returns the problem of a write if that may concern only one of its keys, and otherwise has no code.
+// It takes any 4xx to, unless that is about the caller or this member.
+func refusalOfKey(err error) problem {
 	p, known := problemOf(err)
 	if !known || p.Status >= http.StatusInternalServerError && p.Code != undecodable || p.passing(err) {
-		return "", ""
+		return problem{}
 	}
-	return undo.Reason(p.Code), p.Detail
+	return p
 }
 
 func (a *answer) undone(from *archive.Answer, applied bool, n Node) {

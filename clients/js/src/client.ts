@@ -5,9 +5,9 @@ import { understood } from "./options.js";
 import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
 import { parseSeals, type Seal, type SealItem } from "./seals.js";
+import { ResolveCalls } from "./resolve.js";
 import { mergeSessions } from "./session.js";
 import { backoff, type ClientOptions, queryPath, readPath, sleep, Transport, worthRetrying } from "./transport.js";
-import { UndoCalls } from "./undo.js";
 import { update } from "./update.js";
 import { bytesOf, wellFormed } from "./values.js";
 import { checkCondition, encode, encodeOp, keyPath, parseChanges, parseDocument, parseEvents, parseItem, query } from "./wire.js";
@@ -72,7 +72,7 @@ export interface WatchOptions extends ReadOptions {
  * A client that is pinned to one replica. It carries the replica's session from call to call,
  * so it reads its own writes. Failed calls are retried, and a retry never makes a second version.
  */
-export class Client extends UndoCalls {
+export class Client extends ResolveCalls {
   readonly #transport: Transport;
 
   constructor(url: string, options: ClientOptions) {

@@ -9,6 +9,7 @@ export type { HistoryOptions, HistoryPage, Past, PastChange } from "./history.js
 export { inc, max, min } from "./patch.js";
 export type { Group, Index, IndexSpec, Operators, QueryOptions, Scalar, Selection } from "./queries.js";
 export type * from "./records.js";
+export type { Decision, ResolveOptions, ResolvePage, Side } from "./resolve.js";
 export type { Seal, SealItem } from "./seals.js";
 export { Tablet } from "./tablet/tablet.js";
 export type { PendingSave, TabletOptions, TabletSettings, TabletStatus } from "./tablet/tablet.js";

@@ -15,6 +15,7 @@ const known = {
   watch: [...read, "prefix", "after", "contexts"],
   changes: [...read, "prefix", "limit", "waitMs", "includeDocs"],
   history: [...read, "key", "prefix", "author", "since", "until", "diffs", "pageSize", "after"],
+  resolve: [...read, "prefix", "prefer", "fields", "only", "apply", "pageSize", "after"],
   undo: [...read, "author", "key", "prefix", "since", "until", "apply", "despiteGaps", "pageSize", "after"],
   keys: ["docs", "values"],
   op: ["op", "key", "value", "patch", "upload", "sha256", "type", "context", "ifMatch", "ifAbsent"],

@@ -57,7 +57,7 @@ export interface UndoPage extends Coverage {
 }
 
 /** How long a member may take to plan and write one page. */
-const pageMs = 20_000;
+export const pageMs = 20_000;
 
 /** A part of {@link Client}. */
 export class UndoCalls extends HistoryCalls {

@@ -13,9 +13,9 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/display"
 	"depotledger.example/depot/internal/cli/exit"
-	"depotledger.example/depot/internal/cli/settle"
 	"depotledger.example/depot/internal/cli/terminal"
 	"depotledger.example/depot/internal/seal"
+	"depotledger.example/depot/internal/settle"
 )
 
 // showDocument prints a document's fields, and each conflicting value in full, numbered from 1.

@@ -2,15 +2,14 @@ package records
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"strings"
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/display"
 	"depotledger.example/depot/internal/cli/exit"
-	"depotledger.example/depot/internal/cli/settle"
 	"depotledger.example/depot/internal/cli/terminal"
+	"depotledger.example/depot/internal/settle"
 )
 
 // many has the flags with which depot resolve settles many conflicts.
@@ -46,22 +45,22 @@ func (c *ResolveCmd) resolveMany(ctx context.Context, t *terminal.Terminal, depo
 		return err
 	}
 	var kept, left int
-	w := settle.Writer{Depot: depot, Report: func(d settle.Decision) error {
-		if d.Kept != nil {
-			kept++
-		} else {
-			left++
+	var err error
+	q := client.ResolveQuery{
+		Prefix: *c.Prefix, EveryKey: true, Prefer: c.Prefer.String(), Fields: c.Field, Apply: c.Apply,
+		DocsOnly: c.Docs, ValuesOnly: c.Values,
+	}
+	for page, failure := range depot.Resolve(ctx, q) {
+		for i := 0; i < len(page.Decisions) && failure == nil; i++ {
+			if failure = c.printDecision(t, page.Decisions[i]); page.Decisions[i].Kept != nil {
+				kept++
+			} else {
+				left++
+			}
 		}
-		return c.printDecision(t, d)
-	}}
-	err := c.planAll(ctx, depot, func(p settle.Plan) error {
-		if !c.Apply {
-			p.Op = nil
+		if err = failure; err != nil {
+			break
 		}
-		return w.Add(ctx, p)
-	})
-	if err == nil {
-		err = w.Flush(ctx)
 	}
 	if c.Apply {
 		t.Notef("settled %s, and left %d", display.Count(kept, "conflict"), left)
@@ -84,39 +83,21 @@ func (c *ResolveCmd) resolveMany(ctx context.Context, t *terminal.Terminal, depo
 // conflictsLagShown is the lag, in seconds, that is worth a remark.
 const conflictsLagShown = 10
 
-func (c *ResolveCmd) planAll(ctx context.Context, depot *client.Client, take func(settle.Plan) error) error {
-	c.Docs = c.Docs || len(c.Field) > 0
-	query := client.Query{Prefix: *c.Prefix, ConflictsOnly: true, PageSize: listPage}
-	for found, err := range c.scan(ctx, depot, query) {
-		var p settle.Plan
-		if doc, isDoc := found.(client.Document); err == nil && isDoc {
-			p, err = c.Prefer.PlanDocument(doc, c.Field)
-		} else if err == nil {
-			p = c.Prefer.PlanItem(found.(client.Item))
-		}
-		if err == nil && len(p.Decisions) > 0 {
-			err = take(p)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *ResolveCmd) printDecision(t *terminal.Terminal, d settle.Decision) error {
-	if c.JSON {
-		return t.JSON(spellDecision(d))
+func (c *ResolveCmd) printDecision(t *terminal.Terminal, d client.Decision) error {
+	if c.JSON { // which has every value whole, so that the output is a record of what was discarded
+		return t.JSON(d)
 	}
 	name := d.Key
-	if d.Path != "" {
-		name += " " + display.Preview([]byte(d.Path))
+	if d.Path != nil && *d.Path != "" {
+		name += " " + display.Preview([]byte(*d.Path))
 	}
 	if d.Kept == nil {
-		t.Printf("leave  %s: %s\n", name, display.Printable([]byte(d.Reason)))
+		t.Printf("leave  %s: %s\n", name, display.Printable([]byte(d.Left)))
 		return nil
 	}
-	spell := func(s settle.Side) string { return display.Preview(s.Value) + " from " + s.Member + byAuthor(s.Author) }
+	spell := func(s client.Side) string {
+		return display.Preview(d.ValueOf(s)) + " from " + s.Member + byAuthor(s.Author)
+	}
 	var dropped []string
 	for _, s := range d.Dropped {
 		dropped = append(dropped, spell(s))
@@ -127,33 +108,4 @@ func (c *ResolveCmd) printDecision(t *terminal.Terminal, d settle.Decision) erro
 	}
 	t.Printf("%s\n", line)
 	return nil
-}
-
-// spellDecision has every value whole, so that the output is a record of what was discarded.
-func spellDecision(d settle.Decision) map[string]any {
-	spell := func(s settle.Side) any {
-		side := map[string]any{"member": s.Member, "author": s.Author, "time": s.Saved}
-		if value := client.NewJSONValue(s.Value); d.Doc {
-			side["value"] = json.RawMessage(s.Value)
-		} else if value.Text != nil {
-			side["value"] = value.Text
-		} else {
-			side["value_base64"] = value.Binary
-		}
-		return side
-	}
-	line := map[string]any{"key": d.Key}
-	if d.Doc {
-		line["path"] = d.Path
-	}
-	if d.Kept == nil {
-		line["left"] = d.Reason
-		return line
-	}
-	dropped := []any{}
-	for _, s := range d.Dropped {
-		dropped = append(dropped, spell(s))
-	}
-	line["kept"], line["dropped"] = spell(*d.Kept), dropped
-	return line
 }

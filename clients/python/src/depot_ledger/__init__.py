@@ -8,6 +8,7 @@ from .history import Coverage, Difference, Gap, HistoryPage, PastChange
 from .patch import inc, maximum, minimum
 from .queries import Group, Index
 from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Upload, Written
+from .resolve import Decision, ResolvePage, Side
 from .seals import Seal
 from .undo import LeftField, UndoOp, UndoPage
 
@@ -16,5 +17,5 @@ __all__ = [
     "FieldValue", "Gap", "Group", "HistoryPage", "Index", "Item", "Op", "OutcomeUnknown", "PastChange", "Records",
     "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
     "File", "FileItem", "FileReader", "Seal", "Upload",
-    "LeftField", "UndoOp", "UndoPage",
+    "Decision", "ResolvePage", "Side", "LeftField", "UndoOp", "UndoPage",
 ]

@@ -16,6 +16,7 @@ from .history import HistoryCalls
 from .patch import clone, diff, sets, touches
 from .queries import Group, Index, add_groups, named_path, parse_index, path_list
 from .records import Changes, Document, Event, Item, Json, Op, Records, Written
+from .resolve import ResolveCalls
 from .seals import SealCalls
 from .spelling import encode, loads
 from .transport import QUERY_PATH, READ_PATH, Token, Transport, backoff, worth_retrying
@@ -32,7 +33,7 @@ PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 LATER_PAGE_SIZE = 1000
 
 
-class Client(FileCalls, HistoryCalls, SealCalls, UndoCalls):
+class Client(FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoCalls):
     """A client that is pinned to one replica.
 
     It carries the replica's session from call to call, so it reads its own writes. Failed calls are

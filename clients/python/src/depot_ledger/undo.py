@@ -12,7 +12,7 @@ from .spelling import encode
 from .transport import Transport
 
 # How long a member may take to plan and write one page.
-_PAGE_SECONDS = 20
+PAGE_SECONDS = 20
 
 
 @dataclass(frozen=True)
@@ -78,7 +78,7 @@ class UndoCalls:
         body = {name: value for name, value in chosen.items() if value is not None}
         while True:
             request = encode({**body, "apply": apply, "despite_gaps": despite_gaps, "after": after})
-            page = _page(self._transport.call("POST", "/v1/undo", request, held=_PAGE_SECONDS, harmless=not apply)[0])
+            page = _page(self._transport.call("POST", "/v1/undo", request, held=PAGE_SECONDS, harmless=not apply)[0])
             yield page
             after = page.next
             if not after:

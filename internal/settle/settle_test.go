@@ -1,12 +1,12 @@
 package settle
 
 import (
-	"encoding/json"
 	"strings"
 	"testing"
 	"time"
 
-	"depotledger.example/depot/client"
+	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/document"
 )
 
 func ruleOf(t *testing.T, spelt string) (r Rule) {
@@ -53,24 +53,24 @@ func TestARuleKeepsOneValueOrSaysWhyNot(t *testing.T) {
 }
 
 func TestADocumentsPatchTouchesOnlyWhatWasDecided(t *testing.T) {
-	const conflicts = `[
-		{"path": "/axle/a", "values": [{"member": "york", "value": "<1>"}, {"member": "leeds", "value": 2}]},
-		{"path": "/axle/b", "values": [{"member": "york", "value": 3}, {"member": "leeds", "value": 4}]},
-		{"path": "/axles", "values": [{"member": "york", "value": 5}, {"member": "leeds", "value": 6}]},
-		{"path": "/brake", "values": [{"member": "york", "value": 7}, {"member": "leeds", "value": {}}]},
-		{"path": "/brake/pad", "values": [{"member": "york", "value": 8}, {"member": "leeds", "value": 9}]},
-		{"path": "/note", "values": [{"member": "hull", "value": 1}, {"member": "leeds", "value": 2}]}]`
-	doc := client.Document{Key: "wagon/1", Context: "read"}
-	if err := json.Unmarshal([]byte(conflicts), &doc.Conflicts); err != nil {
-		t.Fatal(err)
+	var doc document.View
+	for _, c := range [][4]string{
+		{"/axle/a", "york", `"<1>"`, `2`}, {"/axle/b", "york", `3`, `4`}, {"/axles", "york", `5`, `6`},
+		{"/brake", "york", `7`, `{}`}, {"/brake/pad", "york", `8`, `9`}, {"/note", "hull", `1`, `2`},
+	} {
+		doc.Conflicts = append(doc.Conflicts, document.Conflict{Path: c[0], Values: []document.Value{
+			{JSON: []byte(c[2]), From: causal.Version{Author: []byte(c[1])}},
+			{JSON: []byte(c[3]), From: causal.Version{Author: []byte("leeds")}},
+		}})
 	}
+	sideOf := func(v document.Value) Side { return Side{Value: v.JSON, Member: string(v.From.Author)} }
 	for fields, want := range map[string]string{
 		"":      `{"axle":{"a":"<1>","b":3},"axles":5}`,
 		"/axle": `{"axle":{"a":"<1>","b":3}}`,
 	} {
-		p, err := ruleOf(t, "member:york").PlanDocument(doc, strings.Fields(fields))
-		if err != nil || string(p.Op.Value) != want || p.Op.Context != doc.Context {
-			t.Errorf("in %q: %s under %q, %v; want %s", fields, p.Op.Value, p.Op.Context, err, want)
+		p, err := ruleOf(t, "member:york").PlanDocument(doc, strings.Fields(fields), sideOf)
+		if err != nil || string(p.Write) != want {
+			t.Errorf("in %q: %s, %v; want %s", fields, p.Write, err, want)
 		}
 	}
 }

@@ -1,19 +1,19 @@
 package settle
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"slices"
-	"strings"
 
-	"depotledger.example/depot/client"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"depotledger.example/depot/internal/document"
 )
 
 // A Decision is what a rule makes of one conflict.
 type Decision struct {
-	Key  string
-	Doc  bool
 	Path string // of a document's field
 	// Kept is nil if the conflict is left, and Reason then says why.
 	Kept    *Side
@@ -21,11 +21,11 @@ type Decision struct {
 	Reason  string
 }
 
-// A Plan is the decisions about one record, and the write that makes them. That has the context of the read that they
-// were made from, so a value which has come since then stays.
+// A Plan is the decisions about one record, and the write that makes them. That needs the context of the read that
+// they were made from, so that a value which has come since then stays.
 type Plan struct {
 	Decisions []Decision
-	Op        *client.Op // nil if all are left
+	Write     []byte // a value or a patch; nil if all are left
 }
 
 var errPartial = errors.New("it is too large to read at once")
@@ -41,64 +41,79 @@ func (r Rule) decide(d Decision, sides []Side, refusal error) Decision {
 	return d
 }
 
-// PlanItem decides among a key's siblings.
-func (r Rule) PlanItem(item client.Item) Plan {
-	if len(item.Siblings) < 2 && !item.Partial {
+// PlanValue decides among a key's siblings. partial says that it has more than those.
+func (r Rule) PlanValue(siblings []Side, partial bool) Plan {
+	if partial {
+		return Plan{Decisions: []Decision{{Reason: errPartial.Error()}}}
+	} else if len(siblings) < 2 {
 		return Plan{}
-	} else if item.Partial {
-		return Plan{Decisions: []Decision{{Key: item.Key, Reason: errPartial.Error()}}}
 	}
-	var sides []Side
-	for _, s := range item.Siblings {
-		sides = append(sides, Side{s.Value, s.Member, s.Author, *cmp.Or(s.SavedAt, &s.Time)})
-	}
-	p := Plan{Decisions: []Decision{r.decide(Decision{Key: item.Key}, sides, nil)}}
+	p := Plan{Decisions: []Decision{r.decide(Decision{}, siblings, nil)}}
 	if kept := p.Decisions[0].Kept; kept != nil {
-		p.Op = &client.Op{Key: item.Key, Value: kept.Value, Context: item.Context}
+		p.Write = append([]byte{}, kept.Value...)
 	}
 	return p
 }
 
-func within(path, outer string) bool { return strings.HasPrefix(path+"/", outer+"/") }
-
 // PlanDocument decides a document's conflicts that are at or inside some paths, or all if there are none.
-func (r Rule) PlanDocument(doc client.Document, paths []string) (p Plan, _ error) {
+// sideOf says who wrote a value.
+func (r Rule) PlanDocument(doc document.View, paths []string, sideOf func(document.Value) Side) (p Plan, _ error) {
 	if doc.Partial {
-		return Plan{Decisions: []Decision{{Key: doc.Key, Doc: true, Reason: errPartial.Error()}}}, nil
+		return Plan{Decisions: []Decision{{Reason: errPartial.Error()}}}, nil
 	}
-	patch := map[string]any{}
+	patch, nested := map[string]any{}, nestedPaths(doc.Conflicts)
 	for _, c := range doc.Conflicts {
-		if len(paths) > 0 && !slices.ContainsFunc(paths, func(outer string) bool { return within(c.Path, outer) }) {
+		chosen := func(outer string) bool { return document.Within(c.Path, outer) }
+		if len(paths) > 0 && !slices.ContainsFunc(paths, chosen) {
 			continue
 		}
 		var refusal error
-		if doc.Sealed {
+		if len(doc.Marks) > 0 {
 			refusal = errors.New("the document is sealed: only depot seal --amend settles it")
-		} else if slices.ContainsFunc(doc.Conflicts, func(other client.Conflict) bool {
-			return other.Path != c.Path && (within(c.Path, other.Path) || within(other.Path, c.Path))
-		}) {
+		} else if nested[c.Path] {
 			refusal = errors.New("it is inside another conflict, or holds one, which a patch would decide too")
 		}
 		var sides []Side
 		var shown [][]byte
 		for _, v := range slices.Concat(c.Values, c.Also) {
-			sides = append(sides, Side{v.Value, v.Member, v.Author, *cmp.Or(v.SavedAt, &v.Time)})
-			shown = append(shown, v.Value)
+			sides, shown = append(sides, sideOf(v)), append(shown, v.JSON)
 		}
-		d := r.decide(Decision{Key: doc.Key, Doc: true, Path: c.Path}, sides, refusal)
+		d := r.decide(Decision{Path: c.Path}, sides, refusal)
 		if p.Decisions = append(p.Decisions, d); d.Kept != nil {
-			add(patch, c.Patch(Replacing(d.Kept.Value, shown)).(map[string]any))
+			add(patch, patchAt(c.Path, Replacing(d.Kept.Value, shown)))
 		}
 	}
 	if len(patch) == 0 {
 		return p, nil
 	}
-	var text strings.Builder
+	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false) // so that each value stays as it was spelt
 	err := encoder.Encode(patch)
-	p.Op = &client.Op{Doc: true, Key: doc.Key, Value: []byte(strings.TrimSpace(text.String())), Context: doc.Context}
+	p.Write = bytes.TrimSpace(text.Bytes())
 	return p, err
+}
+
+// nestedPaths returns those of the conflicts that are inside another, or hold one.
+func nestedPaths(conflicts []document.Conflict) map[string]bool {
+	nested := make(map[string]bool, len(conflicts))
+	for _, c := range conflicts { // an object's conflict comes before those inside it
+		nested[c.Path] = false
+		for outer := jsontext.Pointer(c.Path).Parent(); outer != ""; outer = outer.Parent() {
+			if _, conflicted := nested[string(outer)]; conflicted {
+				nested[c.Path], nested[string(outer)] = true, true
+			}
+		}
+	}
+	return nested
+}
+
+// patchAt returns the patch that has another at a path, which must not be empty.
+func patchAt(path string, inner any) map[string]any {
+	for _, name := range slices.Backward(slices.Collect(jsontext.Pointer(path).Tokens())) {
+		inner = map[string]any{name: inner}
+	}
+	return inner.(map[string]any)
 }
 
 // add puts one patch into another, when neither writes at or inside a path of the other's.

@@ -1,4 +1,4 @@
-// Package settle decides conflicts by a stated rule, and writes what it has decided.
+// Package settle decides conflicts by a stated rule, and spells the writes that settle them. It does no I/O.
 package settle
 
 import (
@@ -33,6 +33,14 @@ func (r *Rule) UnmarshalText(text []byte) error {
 	}
 	*r = Rule{kind, name}
 	return nil
+}
+
+// String returns what UnmarshalText reads.
+func (r Rule) String() string {
+	if r.name == "" {
+		return r.kind
+	}
+	return r.kind + ":" + r.name
 }
 
 // Choose returns the side to keep, or why the rule does not decide. It leaves nothing to chance.
