@@ -56,7 +56,7 @@ The earlier [7.5 to 9.1 s](a-starved-member.md#what-it-costs) were of that case 
 
 ## What it costs
 
-The two windows take up to 50 MiB of a member's GiB, where they took 8. A hot document's edit that changes an index grows by its rows and the digest, about 30 bytes. By arithmetic that is half a byte on the mean edit with one index.
+The two windows take up to 50 MiB of a member's GiB, where they took 8. A hot document's edit that changes an index grows by its rows and the digest, about 30 bytes. With three indexes the mean edit on the wire [grew by 1.5 bytes](what-an-edit-still-costs.md).
 
 ## What the change uncovered
 
