@@ -76,9 +76,11 @@ func passOn(from, to peercall.Conn) {
 	defer from.Close()
 	defer to.Close()
 	for {
-		if message, err := from.Receive(messageBytesMax); err != nil || to.Send(message) != nil {
+		message, err := from.Receive(messageBytesMax)
+		if err != nil || to.Send(message) != nil {
 			return
 		}
+		from.Reuse(message)
 	}
 }
 

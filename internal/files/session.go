@@ -46,7 +46,7 @@ func (c *session) hangUp() { c.end(errHungUp) }
 func (c *session) read() {
 	defer c.conn.Close()
 	defer context.AfterFunc(c.ctx, c.conn.Close)()
-	for c.ctx.Err() == nil {
+	for lent := []byte(nil); c.ctx.Err() == nil; {
 		switch message, err := c.conn.Receive(messageBytesMax); {
 		case err != nil:
 			c.end(fmt.Errorf("the call has ended: %v", err)) // and not io.EOF, which a reader would take for a file's end
@@ -55,9 +55,12 @@ func (c *session) read() {
 		case message[0] == kindAck && c.flow.Load() != nil:
 			c.flow.Load().Acknowledged(time.Now())
 			c.acked.Send()
+			c.conn.Reuse(message)
 		default:
 			select {
-			case c.inbox <- message:
+			case c.inbox <- message: // so the one before is done with
+				c.conn.Reuse(lent)
+				lent = message
 			case <-c.ctx.Done():
 			}
 		}
@@ -72,7 +75,7 @@ func (c *session) send(message []byte) error {
 	return context.Cause(c.ctx)
 }
 
-// receive returns a refusal as an error. After any other error the call has ended.
+// receive returns a refusal as an error. After any other error the call has ended. The body lasts until the next call.
 func (c *session) receive() (kind byte, body []byte, _ error) {
 	select {
 	case message := <-c.inbox:

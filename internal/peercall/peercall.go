@@ -32,6 +32,8 @@ type Conn interface {
 	Send(message []byte) error
 	// Receive returns the next message, which the caller may keep. One of over bytesMax bytes ends the call.
 	Receive(bytesMax int) ([]byte, error)
+	// Reuse gives back a message, so that the next Receive need make no garbage. It is for the goroutine that receives.
+	Reuse(message []byte)
 	// Close ends the call at once, and may lose what has been sent. A caller must call it, and a handler need not.
 	Close()
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +37,7 @@ type Conn struct {
 	beats  sync.WaitGroup
 
 	in        *bufio.Reader
+	spare     []byte // for the next message
 	readLimit *time.Timer
 
 	sending   signal.Mutex // guards the rest
@@ -108,12 +110,16 @@ func (c *Conn) Receive(bytesMax int) ([]byte, error) {
 		case length > uint64(bytesMax):
 			return nil, c.endIf(codec.ErrMalformed)
 		case length > 0:
-			message := make([]byte, length)
+			message := slices.Grow(c.spare, int(length))[:length]
+			c.spare = nil
 			_, err := io.ReadFull(c.in, message)
 			return message, c.endIf(err)
 		}
 	}
 }
+
+// Reuse gives back a message, which the next Receive may overwrite.
+func (c *Conn) Reuse(message []byte) { c.spare = message[:0] }
 
 // A patientReader fails a read of the stream that brings nothing for too long.
 type patientReader struct{ *Conn }

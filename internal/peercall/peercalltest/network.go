@@ -126,6 +126,9 @@ func (c conn) send(m message) error {
 	}
 }
 
+// Reuse spoils the message, as the next Receive may.
+func (conn) Reuse(message []byte) { clear(message) }
+
 func (c conn) Receive(bytesMax int) ([]byte, error) {
 	select {
 	case m := <-c.in:

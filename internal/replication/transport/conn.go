@@ -30,6 +30,7 @@ type Conn struct {
 	wire   *wire
 	out    sharedWriter
 	in     *bufio.Reader
+	spare  []byte // for the next payload
 	queued []byte
 	// ahead goes before queued. It has the large payloads, which are not copied.
 	ahead [][]byte
@@ -111,9 +112,17 @@ func (c *Conn) Receive(bytesMax int) (kind byte, payload []byte, err error) {
 	if length > hugeBytes {
 		payload, err = c.readHuge(int(length))
 	} else if length > 0 {
-		payload, err = c.read(nil, int(length))
+		payload, err = c.read(c.spare, int(length))
+		c.spare = nil
 	}
 	return kind, payload, err
+}
+
+// Reuse gives back a payload, which the next Receive may overwrite.
+func (c *Conn) Reuse(payload []byte) {
+	if len(payload) <= hugeBytes { // a larger one has its room only until then
+		c.spare = payload[:0]
+	}
 }
 
 // read appends n bytes to a buffer, which grows only as they arrive.
