@@ -62,7 +62,32 @@ Every run with real packets had 60 ms round trips, on a machine with a load of 1
 | p99 added at 100 Mbit/s | 6 ms | | |
 
 In one run, a file of 256 MiB took 11 MiB more resident memory where it was saved, 29 at a keeper that received it, and 17 at one that passed it to a reader.
-Each chunk is received into a new buffer, so garbage is the likely cause.
+Each chunk was received into a new buffer, so garbage was the likely cause.
+
+### On two quiet cores
+
+Three members, the client and the shaper of packets shared two cores, and the disks were in memory. Round trips were 60 ms. Each row is one run of 15 or 20 s from a cold start.
+
+| line | one file's share | photos' share | p99 added |
+| --- | --- | --- | --- |
+| 2 Mbit/s | 89% | 63% | 11 ms |
+| 20 Mbit/s | 75% | 74% | 11 ms |
+| 20 Mbit/s, again | 67% | 68% | 10 ms |
+| 20 Mbit/s, without the gentler start and the slow growth of a small window | 62% | 68% | 9 ms |
+| 100 Mbit/s | 66% | 73% | 45 ms |
+
+The photos' share counts only whole pieces, of which a run at 2 Mbit/s has five, with up to three more under way.
+Why the faster lines stay a quarter empty was not found. The queue is short at 20 Mbit/s, so the window is too small: a late core may end the quick start early. At 100 Mbit/s the two cores may be the limit. Neither guess was tested.
+
+A call now receives into two buffers in turn. These are the most MiB that a file of 1 GiB added to a member:
+
+| | before, in one run | after, in three |
+| --- | --- | --- |
+| at a keeper | 26 | 8, 10 and 11 |
+| where it was saved, and later read from a keeper | 25 | 13, 14 and 12 |
+
+The p99 of saving 3 MB was 14 to 17 ms by one `PUT`, and 23 to 26 ms by the Go client's pieces, in three runs of 150. A real disk adds its syncs.
+A keeper of 200,000 files started in 445 ms after a kill, against 79 with a thousand. It listed a wagon's ten in 0.4 ms at the median against 0.5, and in 3.4 ms at the p99 against 2.1.
 
 ## What the tests and the first users found
 
