@@ -114,3 +114,12 @@ The model's two tests still pass. **Their gain is not measured.** The model has 
 - A member's own new edits wait behind the old ones that the same link is sending.
 - A member that falls off every neighbour's log, in even one origin, needs a whole state delta.
 - On link 3 there is no credit, so a cluster at level 3 has only part of this. A split there brought 27% of edits twice, among 12 members.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+The subscriber divides its parking among its links, and acknowledges edits as it delivers them.
+A link stops while half of its room is unread. Once the room is full, the origins that are parked (R3) stop, and the others keep a small reserve, so credit cannot deadlock.
+
+In a replay, if an origin stands still for a round, or its source's log lacks it, its cursor *moves* to a neighbour that is ahead, until it has what that one had. A source with a queue first sends its last.

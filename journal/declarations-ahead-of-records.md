@@ -20,3 +20,10 @@ Nothing is sent in a cluster that declares nothing, and only offers while edits 
 So a member gives it up only after a poll of the members in reach, among which is the author, unless that has been removed.
 
 **A wrong guess.** The snapshot's own clock of live versions looked enough to merge by. It omits the origin of a version that another member has replaced, which would come back. The answer carries the whole clock.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+Roles, issuers, blocks and schemas also travel ahead of their records. Each member tells its links which edits made the declarations that it goes by. One that still lacks some after a round
+asks one neighbour for those names, merges them with its own as the edits would, and offers them on. It gives them up if a poll finds that neither their author nor any other member in reach has the edits.

@@ -49,3 +49,9 @@ at a member that lacks that edit, then begins a new attempt, which voids the ear
 
 A caller with a certificate of the cluster is let in before its admission has arrived, since that may have no other way to come. If it has not come after 20 rounds, the member that was called writes one.
 While either end of a link is taking no edits, the IDs of revoked tokens also go by themselves, and are kept in `standing.json` until their records come.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+The record of a removal waits for the edits that the leaver has named (R3), so a member that lacks them goes on taking them from the leaver. Its disk may go only while a staying member has lately said that it holds the same edits.

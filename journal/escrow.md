@@ -117,3 +117,9 @@ Measured before and after, in three alternating runs on one core of a busy machi
 A member that returns after its peers' logs have turned over costs each of its neighbours a flush, and a question to each origin's author, one at a time. That has not been measured among 600 members.
 A link takes no escrow until the cluster is at level 4, since release 3.0 cannot judge the heads of any member that has been away for a few seconds. A state delta always does.
 A full or damaged disk may be unable to keep one, and its edits must leave all the same. Only the asker of a state delta stops for want of room.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+The asker of a state delta gives the members that keep heads three rounds to show a fork first. A member that knows a context's head to be of another branch answers 428. One that finds a fork keeps in escrow the writes that an edit of the other branch drops. It also keeps its log for a day, so that a salvage can list what a patch has cut.

@@ -95,3 +95,9 @@ A member that lacks a context's needs has expired, or its disk has gone back in 
 **The answer to a write** has the request's context, and the range from the origin's previous dot in the record to the write's. If the request had seen everything that lives,
 the answer has a read's context. Two clients that patch one document by turns gain a range with each patch. Past 64, an answer closes the gaps that hold only replaced patches.
 A retry's record keeps only what the answer adds to the request.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+A trimmed record names no dot, so while a member is expired, and after any removal by force, every context also needs the last stable dots of the eight origins that wrote latest. If there are more origins it also names those members, with a count of the stable edits. One that has fewer refuses it.

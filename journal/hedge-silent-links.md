@@ -30,3 +30,9 @@ The first row also lacks the fix for bridges, which accounts for its 1,168 and 8
 
 The worst edit at a cut of four members was 1,102 and 1,064 ms in two runs without, and 691 and 852 with. We put the fall in duplicates down to the bridges.
 It cannot help a member that hears nothing on any link, and a stall still costs the 130 ms and a round trip.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+Hedges may add 2% to what a member receives, and nothing while it is behind.

@@ -87,3 +87,15 @@ Salvage is the one way out of a fork, of the loss of both copies of an edit, and
 
 **Generations.** A member that gives up a range, or lost retirements, no longer has all that its clock covers. It writes a new *generation* in the roster first, so backups and state deltas carry that. Its watermark takes in that edit, so no member replays the log from before it (R11).
 Every call between members names it, and so does every context, and neither passes between two generations. A member with no records takes up the highest that it hears of. Any other that hears of a higher one stops answering, and says `old_generation`.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+A salvage has five steps:
+
+1. It finds the dots that may have been used twice, by their hashes.
+2. It revokes the contexts that name those dots or lost ones, and waits until every member knows.
+3. It lists each key that is in doubt, and each that may share a lost batch with a listed or damaged one, and leaves those alone, on later runs too. But keys that wait only for an edge to send its write again are entered by the first run after it has.
+4. It writes each other missing version again, under a new dot, and bans the old dot. So a second run writes nothing, and an original that turns up does not show twice. What the folders have removed it also bans by its label, in case another run has copied that. Past a batch that nothing can give, it removes only the fields that a readable write names.
+5. It makes [all those edits in one step](salvage-in-one-step.md): as one batch, or past 24 MiB as a state delta that no log holds.

@@ -94,3 +94,11 @@ at four times the sender's speed and 1.5 times all that it is receiving. It leav
 **Full resync** is a state delta in which every key counts as sent, so what the sender lacks is removed
 if *S* covers it. It serves a new member, a lost disk and R11. The asker's own undelivered edits stay.
 A sender serves two transfers at once, but does not begin a second that is asked for as a full resync; that asker goes to another, or waits.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+A state delta leaves a hole in the log, so a small gap is awaited from its origin's own log unless it grows.
+
+The asker of one leaves a sender that is hung or much slower than another, and grows more patient if that does not help.

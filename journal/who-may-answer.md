@@ -103,3 +103,9 @@ A disk that has gone back with none of these signs answers until a peer or a ses
 
 **An empty disk finds every member that counts as a copy.** It starts from the list in its identity, which `depot member add` keeps up to date in the operator's folder.
 A member that drains names up to three *successors*, and its removal lists them, so whoever stops waiting for it waits for them.
+
+## Details as of 4.0
+
+[The protocol](../docs/protocol.md) leaves these out.
+
+An old disk may have forgotten a forced removal, so each of its links begins with a list of those. It opens none that would pass on edits which it may have taken from such a member since. The remover says how old the removal is, by its monotonic clock, and edits that the disk has had for longer may spread.
