@@ -226,6 +226,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Make delivery and following cheaper where they are, and keep the memtable](cheaper-delivery.md) | 2027-01-10 | In force |
 | [Let a starved member put off all that can wait](a-starved-member.md) | 2027-01-10 | In force |
 | [Overlap five more cache misses, and stop tuning an edit](what-an-edit-still-costs.md) | 2027-01-10 | In force |
+| [Time an edit against release 3.0 again, and make no large run yet](the-cost-of-an-edit-against-release-3.md) | 2027-01-10 | In force |
 | [Read on a beat from 5,000 edits a second, and send on it](a-beat-for-fewer-edits.md) | 2027-01-09 | In force |
 | [Run with a larger timer slack](timer-slack.md) | 2027-01-04 | In force |
 | [Wake less often, in a second try at an edit's CPU](fewer-wakeups.md) | 2027-01-05 | In force |
@@ -321,6 +322,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Never select on a timer that is already due](no-due-timers.md) | 2027-01-04 | In force |
 | [Read the core line by line, and show each bug with a failing test](read-then-test.md) | 2027-01-04 | In force |
 | [Replace a wrong test with one as strict](replace-wrong-tests.md) | 2027-01-04 | In force |
+| [Trace each test that fails now and then](faults-behind-flaky-tests.md) | 2027-01-10 | In force |
 | [Count what repair and metadata cost on fake time](costs-on-fake-time.md) | 2027-01-04 | In force |
 | [Test what the documents promise to operators](test-operators-promises.md) | 2027-01-04 | In force |
 | [Follow the guides as a newcomer, and mend what trips them](following-the-guides.md) | 2027-01-05 | In force |
