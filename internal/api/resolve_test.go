@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/auth/token"
+	"depotledger.example/depot/internal/replica"
 )
 
 func TestARuleSettlesConflictsPageByPageWithinATokensRights(t *testing.T) {
@@ -66,4 +68,47 @@ func TestARuleSettlesConflictsPageByPageWithinATokensRights(t *testing.T) {
 	d.get("a/1").holds("")
 	d.get("a/2").holds("1" + large)
 	d.get("b/1").holds("x", "y")
+}
+
+// An overtaker is a real node at which something happens once a scan has been read.
+type overtaker struct {
+	Node
+	afterScan chan func()
+}
+
+func (n overtaker) Scan(ctx context.Context, after replica.Session, q replica.Query) (replica.Page, replica.Session, error) {
+	page, at, err := n.Node.Scan(ctx, after, q)
+	select {
+	case overtake := <-n.afterScan:
+		overtake()
+	default:
+	}
+	return page, at, err
+}
+
+func TestARuleKeepsAValueThatArrivesAfterItsRead(t *testing.T) {
+	d, afterScan := found(t), make(chan func(), 1)
+	d.wrap = func(real Node) Node { return overtaker{real, afterScan} }
+	d.start()
+	settle := func(only string, meanwhile func()) {
+		afterScan <- meanwhile
+		d.do("POST", resolvePath, fmt.Sprintf(`{"prefix":"","prefer":"greatest","only":%q,"apply":true}`, only)).is(200)
+	}
+
+	d.put("a", "1").is(200)
+	d.put("a", "3").is(200)
+	settle("values", func() { d.put("a", "2") })
+	d.get("a").holds("2", "3")
+
+	first := d.patch("a", `{"km":0}`).is(200).Context
+	d.patch("a", `{"km":1}`, contextHeader, first).is(200)
+	d.patch("a", `{"km":3}`, contextHeader, first).is(200)
+	settle("docs", func() { d.patch("a", `{"km":2}`, contextHeader, first) })
+	var doc struct {
+		Conflicts []struct{ Values []struct{ Value int } }
+	}
+	d.must(json.Unmarshal(d.doc("a").is(200).body, &doc))
+	if got := fmt.Sprint(doc.Conflicts); got != "[{[{2} {3}]}]" && got != "[{[{3} {2}]}]" {
+		t.Errorf("the document's conflicts are %s; want 2 beside 3", got)
+	}
 }
