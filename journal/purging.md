@@ -11,7 +11,7 @@ In a large, quiet store even a deleted record stayed, in the tables and in the l
 - A pass is due once a document has lost a field, and the store has rested for 2 ms for each of its entries and 2 s for each megabyte. That is 30 rounds at least, and a day at 40 million records. A new member rests before its first.
   After three passes in a row the rest doubles, up to a day. By arithmetic, a small store with a removal each minute would otherwise have written 3 GB a day.
 - One is also due after 30 days, whatever has happened, and after [a dictionary has been retired](renewing-dictionaries.md).
-- It saves its place after each partition. `Store.Rewrite` takes a key, so an erasure can purge just one range.
+- It saves its place after each partition. [An erasure](erasure.md) asks for a pass with no rest.
 
 | option | why not |
 | --- | --- |

@@ -31,6 +31,7 @@ import (
 	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/erase"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
 	"depotledger.example/depot/internal/replica"
@@ -56,6 +57,7 @@ type Node interface {
 	Archives(after replica.Session) (*archive.Service, error)
 	DeclareArchives(ctx context.Context, after replica.Session, members []string, prefixes keyset.Set,
 		keep time.Duration, author string) (replica.Session, error)
+	Erasures(after replica.Session) (*erase.Service, error)
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica

@@ -17,6 +17,7 @@ import (
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/edge"
 	"depotledger.example/depot/internal/edge/parent"
+	"depotledger.example/depot/internal/erase"
 	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/files/fileref"
 	"depotledger.example/depot/internal/files/keepers"
@@ -100,12 +101,12 @@ var problems = []struct {
 	{unauthenticated, 401, []error{token.ErrInvalid, token.ErrExpired, token.ErrElsewhere, issuer.ErrRefused}},
 	{forbidden, 403, []error{document.ErrEmptied}},
 	{memberRemoved, 403, []error{node.ErrRemoved}},
-	{notFound, 404, []error{node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared,
+	{notFound, 404, []error{erase.ErrNoErasure, node.ErrNoSuchMember, index.ErrNoSuchIndex, declared.ErrNotDeclared,
 		files.ErrNoSuchFile, shelf.ErrNoUpload, shelf.ErrAbsent}},
 	{notArchived, 404, []error{history.ErrNotArchived}},
 	{methodNotAllowed, 405, nil},
 	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany,
-		files.ErrLive, seal.ErrUnsealable}},
+		files.ErrLive, seal.ErrUnsealable, erase.ErrTooMany, erase.ErrStillWritten}},
 	{sealed, 409, []error{document.ErrSealed}},
 	{historyIncomplete, 409, nil},
 	{noKeepers, 409, []error{files.ErrNoKeepers}},

@@ -45,6 +45,8 @@ func TestEveryPathThatTakesGETTakesHEAD(t *testing.T) {
 	d.do("PUT", uploadPath+"k", "v").is(200)
 	d.putFile("k", "v")
 	queries := map[string]string{"/v1/held-files": "?state=kept", heldPath: "?id=" + d.describeFile("k")[0].ID}
+	d.do("POST", erasuresPath, `{"key": "e", "apply": true}`).is(200)
+	queries[erasuresPath] = "?key=e"
 	d.declare("k", `{"fields": ["/a"]}`)
 	d.do("PUT", "/v1/roles/k", `{"grants": []}`).is(200)
 	d.do("PUT", "/v1/issuers/k", `{"issuer": "i", "audience": "a"}`).is(200)

@@ -71,6 +71,8 @@ var routes = slices.Concat([]route{
 		query: historyTerms},
 	{method: "POST", path: undoPath, right: token.Read, name: "undo", handle: paged((*call).undo)},
 	{method: "POST", path: resolvePath, right: token.Read, name: "resolve", handle: paged((*call).resolve)},
+	{method: "POST", path: erasuresPath, right: token.Admin, handle: admin(adminCall.erase)},
+	{method: "GET", path: erasuresPath, right: token.Admin, handle: admin(adminCall.reportErasure), query: terms{"key", "prefix"}},
 	{method: "GET", path: archivesPath, right: token.Admin, handle: admin(adminCall.getArchives)},
 	{method: "PUT", path: archivesPath, right: token.Admin, handle: admin(adminCall.putArchives)},
 	{method: "DELETE", path: archivesPath, right: token.Admin, handle: admin(adminCall.deleteArchives)},

@@ -12,7 +12,7 @@ import (
 )
 
 // errTooManySeals stands for ErrTooManySiblings, whose cure is to merge them.
-var errTooManySeals = fmt.Errorf("%w: the key has as many seals as it may, and none can be removed; go on under another key", document.ErrTooLarge)
+var errTooManySeals = fmt.Errorf("%w: the key has as many seals as it may, and only an erasure removes them; go on under another key", document.ErrTooLarge)
 
 // A Sealing makes a patch seal its document.
 type Sealing struct {

@@ -12,6 +12,7 @@ import (
 	"depotledger.example/depot/internal/datadir"
 	"depotledger.example/depot/internal/edge/parent"
 	"depotledger.example/depot/internal/engine"
+	"depotledger.example/depot/internal/erase"
 	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/lifecycle"
 	"depotledger.example/depot/internal/replica"
@@ -28,6 +29,7 @@ type incarnation struct {
 	gossip   *replication.Gossip
 	indexes  *index.Set
 	archives *archive.Service
+	erasures *erase.Service
 	parent   *parent.Parent
 	files    *files.Site
 	recovery *datadir.Recovery
@@ -77,6 +79,7 @@ func (n *Node) open(acceptStale bool) error {
 	current.indexes = index.Open(r.Engine, r.KV(), n.opts.Logger)
 	current.archives = archive.Start(archiveHost{current.gossip, n, current}, r, custody, n.opts.Logger)
 	current.files = n.newFiles(current)
+	current.erasures = n.startErasures(current)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
 	current.parent.Start()
@@ -132,6 +135,7 @@ func (in *incarnation) close() error {
 	}
 	// Gossip may be waiting for a disk that will never have room.
 	in.replica.Interrupt()
+	in.erasures.Close()
 	in.parent.Close()
 	in.archives.Close()
 	in.upkeep.close()

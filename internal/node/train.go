@@ -20,7 +20,7 @@ func (n *Node) train(ctx context.Context, current *incarnation) {
 	if current.trainer == nil {
 		current.trainer = current.replica.NewTrainer(n.opts.SampleBytes)
 	}
-	if declared, err := current.trainer.Round(ctx); err != nil {
+	if declared, err := current.erasures.Train(ctx, current.trainer); err != nil {
 		n.opts.Logger.Debug("a new dictionary could not be declared", "error", err)
 	} else if declared != nil {
 		n.opts.Logger.Info("declared a dictionary", "id", declared.ID, "generation", declared.Generation, "bytes", len(declared.Record))

@@ -68,6 +68,7 @@ type Purger struct {
 	cut, unsettled atomic.Bool // as in saved, since the last round
 	spent          atomic.Uint64
 	passes         atomic.Uint64
+	asked, served  atomic.Uint64 // calls of Pass
 
 	// These are Run's.
 	state, stored saved  // as it is, and as the file has it
@@ -76,6 +77,7 @@ type Purger struct {
 	ends          int // origins that had ended, at the last look
 	lookIn        int // rounds until the next
 	settling      stableWait
+	serving       uint64 // the calls of Pass that came before the last pass began
 }
 
 // New returns the purger of an engine. It must be shown each edit from the engine's recovery on.
@@ -111,7 +113,7 @@ func (p *Purger) round(ctx context.Context) error {
 	if p.eng.Volume().Full() || p.eng.Damage().Any() { // a damaged block may yet be read
 		return nil
 	}
-	if retired := p.observeRetired(); p.state.Next == nil && (retired || p.due()) {
+	if retired := p.observeRetired(); p.state.Next == nil && (retired || p.due() || p.asked.Load() > p.served.Load()) {
 		if err := p.begin(ctx); err != nil {
 			return err
 		}
@@ -127,6 +129,7 @@ func (p *Purger) round(ctx context.Context) error {
 // begin starts a pass over all that has been applied so far.
 func (p *Purger) begin(ctx context.Context) error {
 	var recoded []string
+	asked := p.asked.Load()
 	for _, id := range p.dictionaries.Retired() {
 		recoded = append(recoded, id.String())
 	}
@@ -135,6 +138,7 @@ func (p *Purger) begin(ctx context.Context) error {
 	}
 	p.state.Streak = p.state.Streak.Next(time.Since(p.state.Ended), dictionary.PassRest(p.eng, p.state.Streak))
 	p.state.Next, p.state.Cut, p.state.Recoded = []byte{}, false, recoded
+	p.serving = asked
 	return nil
 }
 
@@ -160,6 +164,7 @@ func (p *Purger) step(ctx context.Context) error {
 	if p.state.Next = []byte(next); next == "" {
 		p.state.Next, p.state.Ended = nil, time.Now()
 		p.passes.Add(1)
+		p.served.Store(p.serving)
 	}
 	return nil
 }

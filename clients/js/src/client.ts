@@ -1,11 +1,11 @@
 import { type Download, download, type FilePart } from "./download.js";
+import { EraseCalls } from "./erase.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { abandon, type FileItem, filePath, type FileSource, piecesOf, type PutFileOptions, smallFileBytes, type Upload, upload, type UploadOptions } from "./files.js";
 import { understood } from "./options.js";
 import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
 import { parseSeals, type Seal, type SealItem } from "./seals.js";
-import { ResolveCalls } from "./resolve.js";
 import { mergeSessions } from "./session.js";
 import { backoff, type ClientOptions, queryPath, readPath, sleep, Transport, worthRetrying } from "./transport.js";
 import { update } from "./update.js";
@@ -72,7 +72,7 @@ export interface WatchOptions extends ReadOptions {
  * A client that is pinned to one replica. It carries the replica's session from call to call,
  * so it reads its own writes. Failed calls are retried, and a retry never makes a second version.
  */
-export class Client extends ResolveCalls {
+export class Client extends EraseCalls {
   readonly #transport: Transport;
 
   constructor(url: string, options: ClientOptions) {

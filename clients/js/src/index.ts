@@ -13,6 +13,7 @@ export type { Decision, ResolveOptions, ResolvePage, Side } from "./resolve.js";
 export type { Seal, SealItem } from "./seals.js";
 export { Tablet } from "./tablet/tablet.js";
 export type { PendingSave, TabletOptions, TabletSettings, TabletStatus } from "./tablet/tablet.js";
+export type { Erased, EraseOptions, EraseScope, Erasure, ErasureSite } from "./erase.js";
 export type { Token } from "./token.js";
 export type { ClientOptions } from "./transport.js";
 export type { LeftField, UndoOp, UndoOptions, UndoPage } from "./undo.js";

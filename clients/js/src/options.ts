@@ -17,6 +17,8 @@ const known = {
   history: [...read, "key", "prefix", "author", "since", "until", "diffs", "pageSize", "after"],
   resolve: [...read, "prefix", "prefer", "fields", "only", "apply", "pageSize", "after"],
   undo: [...read, "author", "key", "prefix", "since", "until", "apply", "despiteGaps", "pageSize", "after"],
+  erase: [...read, "key", "prefix", "apply", "atMost"],
+  erasure: [...read, "key", "prefix"],
   keys: ["docs", "values"],
   op: ["op", "key", "value", "patch", "upload", "sha256", "type", "context", "ifMatch", "ifAbsent"],
   tablet: ["parents", "token", "prefixes", "author", "name", "retryForMs"],

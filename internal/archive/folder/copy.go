@@ -80,6 +80,7 @@ func (f *Folder) take(ctx context.Context, in io.Reader, asked func(*File) bool)
 		return nil
 	})
 	if err == nil {
+		f.taken.Add(1)
 		f.replace(nil, file)
 	}
 	return err

@@ -45,6 +45,7 @@ type Folder struct {
 	opts     Options
 	unpacker *zstd.Decoder
 	numbered atomic.Uint64 // the last table's
+	taken    atomic.Uint64
 	flushing signal.Mutex
 	// changing is held to change the files, and to take a hold on them. Nothing waits for a sync under it.
 	changing sync.Mutex
@@ -66,6 +67,7 @@ type File struct {
 	holds   atomic.Int64 // by the folder, and by views
 	damaged bool
 	merging bool     // needs changing
+	clearOf sync.Map // the names of erasures
 	covers  sync.Map // a Coverage for each base, by its time
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 // ClientKey returns a stored key as its client spells it, if it is in a key space that archives keep.
-// They keep no seals. No edit ever replaces one, so every member has them all, and a document's history has the patch
+// They keep no seals. Every member has them all until they are erased, and a document's history has the patch
 // that sealed it.
 func ClientKey(stored string) (key string, kept bool) {
 	if document.IsKey(stored) {

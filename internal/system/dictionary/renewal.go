@@ -65,6 +65,9 @@ func (t *Trainer) beginRenewal() *renewal {
 // Renew has the next rounds replace every dictionary, whether or not that is due. The level must be 4.
 func (t *Trainer) Renew() { t.renewal = t.dictionaries.catalog.Load().newRenewal() }
 
+// Renewing reports whether a renewal is in progress.
+func (t *Trainer) Renewing() bool { return t.renewal != nil }
+
 func (c *catalog) newRenewal() *renewal {
 	r := &renewal{next: firstClientKey, stride: 1}
 	for _, d := range slices.Backward(c.live) {

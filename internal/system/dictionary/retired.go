@@ -167,6 +167,16 @@ func (d *Dictionaries) Retired() []envelope.ID {
 	return slices.Collect(maps.Keys(d.catalog.Load().retired))
 }
 
+// Census returns the dictionaries whose records the store has now.
+func (d *Dictionaries) Census() (live, retired []envelope.ID, _ error) {
+	if err := d.eng.Enter(); err != nil {
+		return nil, nil, err
+	}
+	defer d.eng.Leave()
+	declared, ended, err := d.stored(Prefix)
+	return slices.Collect(maps.Keys(declared)), slices.Collect(maps.Keys(ended)), err
+}
+
 // Held returns the retired dictionaries that have files, and whether the store is known to have no use for any.
 // From the moment on, a value that names one is counted before it is applied, and no value is coded with one here.
 func (d *Dictionaries) Held() (ids []envelope.ID, at Moment, spent bool) {

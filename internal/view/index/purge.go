@@ -97,15 +97,23 @@ func (s *Set) purge() {
 		if !due || s.eng.Volume().Full() {
 			continue
 		}
-		ix.flush()
-		ix.purger.running.Store(true)
-		began, flush, current := time.Now(), ix.lastFlush, ix.Version
-		ix.queries.Go(func() {
-			defer func() { ix.purger.finish(time.Since(began)) }()
-			if ix.tree.Await(ix.ctx, flush) == nil {
-				ix.leases.move(current, ix.tree)
-				_ = ix.tree.CompactRange(ix.ctx, keys) // the tree's own compactions report a disk that fails
-			}
-		})
+		// The tree's own compactions report a disk that fails.
+		s.beginPurge(ix, func() error { return ix.tree.CompactRange(ix.ctx, keys) }, func(error) {})
 	}
+}
+
+// beginPurge saves an index, and then rewrites it in the background. It needs the lock.
+func (s *Set) beginPurge(ix *index, rewrite func() error, ended func(error)) {
+	ix.flush()
+	ix.purger.running.Store(true)
+	began, flush, current := time.Now(), ix.lastFlush, ix.Version
+	ix.queries.Go(func() {
+		err := ix.tree.Await(ix.ctx, flush)
+		if err == nil {
+			ix.leases.move(current, ix.tree)
+			err = rewrite()
+		}
+		ix.purger.finish(time.Since(began))
+		ended(err)
+	})
 }

@@ -2,6 +2,7 @@
 
 from .client import Client
 from .download import FileReader
+from .erase import Erased, Erasure, ErasureFinding, ErasureSite
 from .errors import DepotError, OutcomeUnknown, SessionLost
 from .files import File, FileItem
 from .history import Coverage, Difference, Gap, HistoryPage, PastChange
@@ -18,4 +19,5 @@ __all__ = [
     "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
     "File", "FileItem", "FileReader", "Seal", "Upload",
     "Decision", "ResolvePage", "Side", "LeftField", "UndoOp", "UndoPage",
+    "Erased", "Erasure", "ErasureFinding", "ErasureSite",
 ]

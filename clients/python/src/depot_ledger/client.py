@@ -10,6 +10,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import records
+from .erase import EraseCalls
 from .errors import DepotError, OutcomeUnknown
 from .files import FileCalls
 from .history import HistoryCalls
@@ -33,7 +34,7 @@ PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 LATER_PAGE_SIZE = 1000
 
 
-class Client(FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoCalls):
+class Client(EraseCalls, FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoCalls):
     """A client that is pinned to one replica.
 
     It carries the replica's session from call to call, so it reads its own writes. Failed calls are
