@@ -250,6 +250,7 @@ To add an entry, name its file and its title for the decision. After the title p
 
 | decision | date | status |
 | --- | --- | --- |
+| [Send a full core's answers together](answers-together.md) | 2027-01-10 | In force |
 | [Refuse at once a call that would wait too long](shed-calls.md) | 2027-01-10 | In force |
 | [Keep what was signed beside its document, and let unseen edits amend it](seals.md) | 2027-01-10 | In force |
 | [Spread a file's record to all, and its bytes to a few](files.md) | 2027-01-10 | In force |

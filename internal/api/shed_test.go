@@ -18,6 +18,7 @@ import (
 type swamped struct{}
 
 func (swamped) Begin(string, bool)           {}
+func (swamped) Gather()                      {}
 func (swamped) Backlog(string) time.Duration { return time.Minute }
 
 func TestASmallWriteThatIsShedKeepsItsConnectionAndIsNotMade(t *testing.T) {

@@ -48,10 +48,12 @@ type Scheduler struct {
 	longWork atomic.Int64 // nanoseconds so far
 	// longSlice is a liveSlice for each core, up to a Slice. A crew needs only the first core that comes free, and each turn idles one for a moment.
 	longSlice time.Duration
+	gathers   bool // answers, on one core; on more that leaves cores idle
 
 	mu      sync.Mutex
 	queues  [len(quanta)]FairQueue[chan struct{}]
 	drain   drain // of the queue of calls
+	answers gathering
 	running bool
 	last    class // that had a round, other than calls
 	// sparseAt is when the next call may start without a turn, smallAt when the last small one began, and restedAt when long calls' rest ends.
@@ -61,7 +63,8 @@ type Scheduler struct {
 
 // NewScheduler returns one for this process, which needs no more.
 func NewScheduler() *Scheduler {
-	return &Scheduler{poll: newPoller(), longSlice: min(liveSlice*time.Duration(runtime.GOMAXPROCS(0)), Slice)}
+	cores := runtime.GOMAXPROCS(0)
+	return &Scheduler{poll: newPoller(), longSlice: min(liveSlice*time.Duration(cores), Slice), gathers: cores == 1}
 }
 
 // Begin waits for the turn of a new call. Those of different clients take turns, however many each has waiting.
@@ -159,6 +162,7 @@ func (s *Scheduler) run() {
 			return
 		}
 		s.serve(calls, max(quanta[calls], unqueued))
+		s.sendAnswers(c)
 		if c == peers && unqueued > smallTime { // or a storm of connections would leave no time for edits
 			s.serve(c, unqueued)
 		} else if c != calls {
@@ -177,6 +181,9 @@ func (s *Scheduler) serve(c class, quantum time.Duration) {
 	began, took := time.Now(), time.Duration(0)
 	for took < quantum && s.resume(c) {
 		runtime.Gosched() // Go comes back here once that waiter, and all that it has woken, has run
+		if c == calls {
+			s.sendAnswers(calls)
+		}
 		took = time.Since(began)
 	}
 	if c == long && took > stallMin {
@@ -226,6 +233,7 @@ func (s *Scheduler) nextClass(now time.Time) (_ class, any bool) {
 	default:
 		s.alarm.Reset(rest)
 	}
+	s.answers.release()
 	s.running = false
 	return 0, false
 }

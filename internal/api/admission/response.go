@@ -135,6 +135,9 @@ func (w *response) finish() bool {
 	if w.begin(true, nil); w.chunked {
 		w.out = append(w.out, "0\r\n\r\n"...)
 	}
+	if !w.conn.call.shed { // a refusal has had no turn, and waits for nothing
+		w.conn.listener.server.Scheduler.Gather()
+	}
 	return w.flush() == nil && !w.last && w.owed <= 0
 }
 

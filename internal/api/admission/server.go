@@ -44,6 +44,7 @@ type Handler interface {
 type Scheduler interface {
 	Begin(client string, small bool)
 	Backlog(client string) time.Duration
+	Gather()
 }
 
 // A Server serves HTTP/1.1 over a bounded number of connections. It does not speak HTTP/2, so that

@@ -45,6 +45,7 @@ type site struct {
 
 	abandoned atomic.Int32 // calls of /patient
 	unparsed  atomic.Int32 // calls that were shed before the handler
+	gathered  atomic.Int32 // answers that were offered to the scheduler
 	backlog   atomic.Int64
 }
 
@@ -53,6 +54,8 @@ const largeAnswer = 16 * Piece
 func (s *site) CountShed() { s.unparsed.Add(1) }
 
 func (s *site) Begin(string, bool) {}
+
+func (s *site) Gather() { s.gathered.Add(1) }
 
 func (s *site) Backlog(string) time.Duration { return time.Duration(s.backlog.Load()) }
 

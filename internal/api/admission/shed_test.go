@@ -10,6 +10,7 @@ func TestABacklogShedsReadsFirstAndKeepsTheirConnections(t *testing.T) {
 	const write = "PUT /upload HTTP/1.1\r\nHost: a\r\nAuthorization: b\r\nContent-Length: 2\r\n\r\nok"
 	withLobby(t, 4, func(t *testing.T, s *site) {
 		v := s.crowd(1)[0]
+		s.gathered.Store(0) // it has made one call already
 		for _, c := range []struct {
 			backlog     time.Duration
 			read, write int
@@ -22,6 +23,9 @@ func TestABacklogShedsReadsFirstAndKeepsTheirConnections(t *testing.T) {
 		}
 		if n := s.unparsed.Load(); n != 2 {
 			t.Errorf("%d calls were shed before the handler, and want the 2 reads", n)
+		}
+		if n := s.gathered.Load(); n != 9 {
+			t.Errorf("%d answers could wait for others, and want the 9 that were no refusals", n)
 		}
 	})
 }
