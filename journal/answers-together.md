@@ -46,6 +46,21 @@ In one run each of `depot-lab bench crews`, the crews' median stayed at 2.3 to 2
 
 The target allows 27 µs, and the first three rows take 23. It allows a save 22 µs. In a profile of saves the sockets took 22% and `kv.DB.Write` 32%, which are 27 µs before any parsing or signing.
 
+## On an idle machine
+
+The commit and its parent then ran in turn, three times, with 50,000 records in memory and the clients on eight other cores. Each figure is of five seconds.
+
+| thousands a second | before | after |
+| --- | --- | --- |
+| reads, one core | 14.9; 14.1; 13.0 | 22.6; 21.7; 19.3 |
+| reads and patches | 4.8; 4.3; 4.4 | 5.6; 5.0; 5.0 |
+| saves | 20.6; 18.8; 14.9 | 18.7; 16.8; 18.5 |
+| reads, four cores | 39.5; 37.0; 33.6 | 41.2; 31.0; 35.8 |
+| reads and patches, four cores | 13.6; 14.4; 14.0 | 15.8; 12.5; 14.6 |
+| saves, four cores | 19.1; 22.2; 20.3 | 21.8; 22.7; 20.7 |
+
+So reads on one core gain a half, and saves nothing. **Four cores give 1.6 times one core's reads, 2.9 times its patches and 1.2 times its saves, which miss the target of 3.4.** nginx and Valkey did not run there.
+
 ## Overload
 
 As in [shed-calls.md](shed-calls.md#the-figures), with 50,000 documents, 9,000 connections and 6 s of overload, all of which counts. Capacity was 5,700 to 7,900 edits a second, which is twice what that entry had.

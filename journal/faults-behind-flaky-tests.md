@@ -17,3 +17,6 @@
 
 **What is left.** A member refuses a revoked token some milliseconds before that is on its disk. Where a sync takes over a second, a kill can still undo a role that was in force.
 `TestEditsThatWaitForOthers…` has failed once in over 300 plays, and [its cause is unproven](what-links-still-cost.md).
+
+**A recorded run failed D20, and that is not fixed.** It had five members, two edges, two archives and twenty kinds of fault, on seed 666014301. A member that had just joined answered retries with `outcome_unknown`. During its first wait it was killed, one peer was wiped and another was removed.
+We infer that it could not prove itself new (`nodestate.State.Review`, as in release 3.0). Nothing was lost, and the judge excuses that answer only from a disk that was replaced. A second run, on seed 139329357, passed.
