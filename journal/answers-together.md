@@ -31,7 +31,7 @@ Saves gain nothing, since a sync already ends many at once. The gain with client
 
 In one run each of `depot-lab bench crews`, the crews' median stayed at 2.3 to 2.4 ms. Their p99 went from 8 to 11 ms beside scans, from 6 to 11 before the scans began, and from 259 to 276 beside a hot record.
 
-**A read is now 0.26 of nginx's speed, where it was 0.23, and a save 0.18 of Valkey's. Both miss the target of 0.4.** Four cores against one were not measured, for lack of cores for the clients.
+**A read is now 0.26 of nginx's speed, where it was 0.23, and a save 0.18 of Valkey's. Both miss the target of 0.4.** Four cores against one were measured only [later](#on-an-idle-machine).
 
 ## What stands in the way
 
