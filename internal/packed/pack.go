@@ -95,8 +95,9 @@ func (p *Packer) Pack(b, plain []byte) (_ []byte, follows causal.Hash, err error
 	if needsNumber == 0 {
 		b = codec.AppendBytes(b, needs)
 	}
+	var value []byte
 	for left := edits; left > 0 && !r.Failed(); left-- {
-		b = p.packEdit(b, &r, left == 1)
+		b, value = p.packEdit(b, &r, value, left == 1)
 	}
 	if r.unpacked != len(plain) || r.Done() != nil {
 		b = append(appendFlags(b[:flagsAt], batchVerbatim, edits), plain...)
@@ -122,7 +123,8 @@ func (p *Packer) appendDot(b []byte, d causal.Dot, flags, flagBits int) (_ []byt
 	return codec.AppendInt(b, int64(d.Counter-p.book.origins[number-1].Counter)), number
 }
 
-func (p *Packer) packEdit(b []byte, r *plainReader, last bool) []byte {
+// packEdit is given the value of the edit before, and returns this one's.
+func (p *Packer) packEdit(b []byte, r *plainReader, before []byte, last bool) (_, value []byte) {
 	awaited, awaits := r.Fitting(r.number(), 1), p.awaits[:0]
 	for i := 0; i < awaited && !r.Failed(); i++ {
 		d, effect := r.dot(), r.number()
@@ -137,25 +139,28 @@ func (p *Packer) packEdit(b []byte, r *plainReader, last bool) []byte {
 	}
 	extras, key, value := r.kept(causal.SkipExtras(&r.Reader)), r.bytes(), r.bytes()
 	if r.Failed() {
-		return b
+		return b, nil
 	}
-	flags := awaited << awaitsShift
+	flags, rest := awaited<<awaitsShift, value
+	repeats := !last && len(value) <= repeatBytesMax && bytes.Equal(value, before)
 	if len(extras) <= extrasBytesMax {
 		flags |= numberOfText(&p.extras, extras)
 	}
-	if len(value) >= prefixBytes && value[0] == prefixTag {
+	if !repeats && len(value) >= prefixBytes && value[0] == prefixTag {
 		if number := numberOfText(&p.prefixes, value[:prefixBytes]); number > 0 {
-			flags, value = flags|number<<prefixShift, value[len(p.book.prefixes[number-1]):]
+			flags, rest = flags|number<<prefixShift, value[len(p.book.prefixes[number-1]):]
 		}
 	}
 	b = append(p.appendKey(codec.AppendUint(b, flags), key), awaits...)
 	if flags&fewMax == 0 {
 		b = codec.AppendBytes(b, extras)
 	}
-	if last {
-		return append(b, value...)
+	if repeats {
+		return append(b, 0), value
+	} else if !last {
+		b = codec.AppendUint(b, len(rest)+1)
 	}
-	return codec.AppendBytes(b, value)
+	return append(b, rest...), value
 }
 
 // appendKey tries the patterns of the whole key, of all up to its last slash, and of all up to its first.

@@ -26,7 +26,8 @@
 //	awaited  four times its origin's number plus its effect, [the origin spelt out], counter,
 //	         and its cut or stamp as in the plain batch
 //	extras   the bytes of causal.Edit.AppendExtras
-//	value    the bytes after its prefix. The last edit's have no length, and run to the end
+//	value    one more than the length after its prefix, and those bytes; or 0 for the value of the edit before.
+//	         The last edit's bytes have no length, and run to the end
 //
 // Authors and extras are opaque here. So an index's terms, a byline's time of saving and any later part of an edit
 // need no change to this form. What an edit replaces is in its awaited versions and its bans, as in the plain batch.
@@ -50,6 +51,9 @@ import "depotledger.example/depot/internal/causal"
 
 // BytesMax bounds a batch that is unpacked. It is above the largest batch, with its contexts.
 const BytesMax = 32 << 20
+
+// repeatBytesMax bounds a value that is packed as a repeat, so that few bytes never unpack to very many.
+const repeatBytesMax = 64
 
 const (
 	batchSeveral = 1 << iota

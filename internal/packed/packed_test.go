@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -42,6 +43,9 @@ var anyBatch = rapid.Custom(func(t *rapid.T) causal.Batch {
 	for i := range b.Edits {
 		e := &b.Edits[i]
 		e.Key, e.Value, e.Making = anyKey.Draw(t, "key"), anyValue.Draw(t, "value"), e.Making%(causal.Unmaking+1)
+		if i > 0 && rapid.Bool().Draw(t, "repeats") {
+			e.Value = b.Edits[i-1].Value
+		}
 		e.Author = e.Author[:min(len(e.Author), causal.AuthorBytesMax)]
 		awaited := rapid.SliceOfNDistinct(anyDot, len(e.Awaits), len(e.Awaits), rapid.ID).Draw(t, "awaited")
 		for j, d := range slices.SortedFunc(slices.Values(awaited), causal.Dot.Compare) {
@@ -247,6 +251,19 @@ func TestAKeyTakesLittleMoreThanWhatVariesInIt(t *testing.T) {
 }
 
 // Parsing takes a number that has needless bytes, and the hash covers those.
+func TestAShortValueThatRepeatsIsSpeltOutTwiceAtMost(t *testing.T) {
+	for _, value := range []string{"inspected", strings.Repeat("x", repeatBytesMax)} {
+		b := causal.Batch{First: causal.Dot{Origin: 1, Counter: 1}}
+		for i := range 100 {
+			b.Edits = append(b.Edits, causal.Edit{Key: fmt.Sprint("wagon/", i), Value: []byte(value)})
+		}
+		packed, _, err := NewPacker(new(Codebook)).Pack(nil, b.Append(nil))
+		if n := bytes.Count(packed, []byte(value)); err != nil || n != 2 {
+			t.Errorf("%q is spelt out %d times: %v", value, n, err)
+		}
+	}
+}
+
 func TestABatchWithAPaddedNumberKeepsItsBytes(t *testing.T) {
 	p, plain, kept := trained(3), update(2, 5).Append(nil), 0
 	for at, b := range plain {

@@ -77,8 +77,9 @@ func (c *Codebook) Unpack(b, packed []byte, follows causal.Hash) ([]byte, error)
 	}
 	b = appendListed(b, r, c.needs, flags>>needsShift&fewMax)
 	b = codec.AppendUint(appendJoined(b, author, speltAuthor), edits)
+	var value []byte
 	for ; edits > 0 && !r.Failed() && len(b)-start <= BytesMax; edits-- {
-		b = c.unpackEdit(b, r, edits == 1)
+		b, value = c.unpackEdit(b, r, value, edits == 1)
 	}
 	if r.Failed() || len(b)-start > BytesMax {
 		return b[:start], codec.ErrMalformed
@@ -101,7 +102,8 @@ func appendJoined(b []byte, start string, rest []byte) []byte {
 
 var emptyPattern pattern
 
-func (c *Codebook) unpackEdit(b []byte, r *codec.Reader, last bool) []byte {
+// unpackEdit is given the value of the edit before, and returns this one's.
+func (c *Codebook) unpackEdit(b []byte, r *codec.Reader, before []byte, last bool) (_, value []byte) {
 	flags, keyFlags, p := r.Uint(), r.Uint(), &emptyPattern
 	if number := keyFlags >> 1; number-1 < uint64(len(c.patterns)) {
 		p = &c.patterns[number-1]
@@ -123,14 +125,20 @@ func (c *Codebook) unpackEdit(b []byte, r *codec.Reader, last bool) []byte {
 	}
 	b = appendListed(b, r, c.extras, flags&fewMax)
 	if r.Failed() {
-		return b
+		return b, nil
 	}
 	b = append(p.appendKey(codec.AppendUint(b, len(p.text)+len(keyRest)), digits), keyRest...)
 	prefix := listed(r, c.prefixes, flags>>prefixShift&fewMax)
+	rest := before
 	if last {
-		return appendJoined(b, prefix, r.Rest())
+		rest = r.Rest()
+	} else if n := r.Uint(); n > 0 {
+		rest = r.Take(n - 1)
+	} else if prefix != "" || len(before) > repeatBytesMax {
+		r.Fail()
 	}
-	return appendJoined(b, prefix, r.Bytes())
+	b = appendJoined(b, prefix, rest)
+	return b, b[len(b)-len(prefix)-len(rest):]
 }
 
 // readDetail returns the encoding of an awaited version's cut or stamp, which is the same in both forms.
