@@ -33,8 +33,9 @@ func TestATabletTellsTheTruth(t *testing.T) {
 	}
 }
 
-// offlineTab returns a tab whose tablet has been filled, and has then lost its links.
+// offlineTab returns a tab whose tablet has filled from York, and then lost both links.
 func (y *yard) offlineTab() *tab {
+	y.toLeeds.setUp(false) // or a slow answer from York would make Leeds the home of its streams
 	tab := y.openTab()
 	tab.run(`await tablet.ready()`)
 	y.setOnline(false)
