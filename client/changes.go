@@ -73,7 +73,9 @@ func Wait(most time.Duration) ChangesOption {
 	}
 }
 
-// IncludeDocs gives each edit of a document that document, in [Edit.Doc].
+// IncludeDocs gives each edit of a document that document, in [Edit.Doc], which saves a read.
+// It is off since a page then took 10 ms, and not 2.3. Turn it on to keep a copy of the documents.
+// See journal/reads-and-the-feed.md.
 func IncludeDocs() ChangesOption {
 	return func(q *changesQuery) { q.params.Set("include", "doc") }
 }

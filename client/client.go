@@ -51,8 +51,9 @@ type Options struct {
 	// CA is the cluster authority's certificate in PEM, for an https URL.
 	// Without it the system's roots are used. It is ignored with HTTPClient.
 	CA []byte
-	// SystemRoots trusts the system's roots as well as CA. Set it where a member may show either
-	// the cluster's certificate or a company's. It is off so that CA alone says whom to trust.
+	// SystemRoots trusts the system's roots as well as CA, so that one client can call members with either kind of
+	// certificate. It is off so that CA alone says whom to trust. Turn it on where some members show a company's
+	// certificate. See journal/switches.md.
 	SystemRoots bool
 	// HTTPClient replaces the default. Its Timeout would cut watches short. If it speaks HTTP/2 it must find dead connections itself, by pings.
 	HTTPClient *http.Client
@@ -61,10 +62,9 @@ type Options struct {
 	RetryFor time.Duration
 	// AttemptTimeout bounds the wait for each answer, and each pause within one: 30 seconds if zero.
 	AttemptTimeout time.Duration
-	// NoRetry makes each call a single attempt, with an idempotency key only
-	// when the caller gives one, and ends a watch at its first failure.
-	// It shows each failure at once, and is off since a lost answer then leaves a write in doubt. Turn it on to measure, or to retry in your own
-	// way. The gain was not measured, and there is no journal entry.
+	// NoRetry makes each call a single attempt, with an idempotency key only when the caller gives one, and ends a
+	// watch at its first failure. It shows each failure at once, and is off since a lost answer then leaves a write in
+	// doubt. Turn it on to measure, or to retry in your own way. See journal/switches.md.
 	NoRetry bool
 	// NoSession stops the client from sending its session.
 	// The client then never gets [ErrSessionLost]. It is off since a replica that has gone back in time would go unnoticed. Turn it on for load

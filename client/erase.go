@@ -22,7 +22,8 @@ type EraseScope struct {
 // An EraseRequest asks for an erasure.
 type EraseRequest struct {
 	EraseScope
-	// Apply erases. Otherwise the records are only counted.
+	// Apply erases. It is off, so that the records are only counted, since nothing undoes an erasure. Turn it on
+	// once the count looks right. See journal/switches.md.
 	Apply bool `json:"apply"`
 	// AtMost is needed to erase a prefix. If that has more live records, the error is ErrConflict, and nothing is erased.
 	AtMost *int `json:"at_most,omitempty"`

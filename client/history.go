@@ -77,9 +77,11 @@ type HistoryQuery struct {
 	Author      string
 	// Since and Until are both included, and are no bounds if they are zero.
 	Since, Until time.Time
-	Diffs        bool
-	PageSize     int    // 100 if it is zero
-	After        string // the Next of an earlier page
+	// Diffs gives each edit what it changed. It is off since the archive must then work out the record before each
+	// edit. Turn it on to show edits to a person. See journal/archives.md.
+	Diffs    bool
+	PageSize int    // 100 if it is zero
+	After    string // the Next of an earlier page
 }
 
 // A HistoryPage lists edits by key, documents first, and each key's from the latest back.

@@ -18,7 +18,8 @@ type ResolveQuery struct {
 	// Fields, unless it is empty, chooses only documents' conflicts at or inside these paths, such as "/status".
 	Fields               []string
 	DocsOnly, ValuesOnly bool
-	// Apply makes the writes. Otherwise it is a dry run.
+	// Apply makes the writes. It is off, for a dry run, since a rule discards values that a person should see first.
+	// Turn it on once the dry run looks right. See journal/switches.md.
 	Apply    bool
 	PageSize int    // in records; 1,000 if it is zero, which is the most
 	After    string // the Next of an earlier page

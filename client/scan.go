@@ -21,7 +21,8 @@ type Query struct {
 	// NoContexts leaves the contexts empty. That makes a page several times smaller while a member is long away. It is off since
 	// a write needs the context: turn it on for a scan that only reads. See journal/long-absence.md.
 	NoContexts bool
-	// KeysOnly leaves each item nothing but its Key, so that it looks like a missing one.
+	// KeysOnly leaves each item nothing but its Key, which makes a page a tenth of the size. It is off since an item
+	// then looks like a missing one. Turn it on to list keys. See journal/reads-and-the-feed.md.
 	KeysOnly bool
 	// Increments asks a scan of documents for [Document.Increments]. Release 2.0 refuses it.
 	Increments bool

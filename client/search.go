@@ -24,8 +24,9 @@ type Search struct {
 	Prefix string `json:"prefix,omitempty"`
 	Where  Where  `json:"where,omitempty"`
 	Index  string `json:"index,omitempty"` // use this index and no other
-	// Scan reads every document if no index is ready, which takes minutes among millions.
-	// Without it, such a search fails with [ErrNoIndex] or [ErrIndexBuilding].
+	// Scan reads every document if no index is ready. Without it, such a search fails with [ErrNoIndex] or
+	// [ErrIndexBuilding]. It is off since that takes minutes among millions. Turn it on for a question that is asked
+	// once. See journal/indexes.md.
 	Scan bool `json:"scan,omitempty"`
 
 	// The rest shape a list of documents. A count takes no notice of them.

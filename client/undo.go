@@ -22,9 +22,11 @@ type UndoQuery struct {
 	EveryKey    bool
 	// Since and Until are both included. Until is no bound if it is zero.
 	Since, Until time.Time
-	// Apply makes the writes. Otherwise it is a dry run.
+	// Apply makes the writes. It is off, for a dry run, since a wrong author or time would take back good edits. Turn
+	// it on once the dry run looks right. See journal/switches.md.
 	Apply bool
-	// DespiteGaps goes on though the archive lacks edits, and so may bring back a value that one of those removed.
+	// DespiteGaps goes on though the archive lacks edits. It is off since the undo may then bring back a value that one
+	// of those removed. Turn it on for a gap that will never be filled. See journal/undo.md.
 	DespiteGaps bool
 	PageSize    int    // in edits; 1,000 if it is zero, which is the most
 	After       string // the Next of an earlier page

@@ -314,6 +314,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Declarations travel ahead of their records](declarations-ahead-of-records.md) | 2027-01-09 | In force |
 | [Keep history at a few members, in tables sorted by key](archives.md) | 2027-01-10 | In force |
 | [Undo an author's edits by ordinary writes, planned at an archive](undo.md) | 2027-01-10 | In force |
+| [Leave off whatever risks data, trust or a whole read](switches.md) | 2027-01-10 | In force |
 | [Settle many conflicts at the replica, and not in the command](resolve-at-the-replica.md) | 2027-01-10 | In force |
 
 ## Testing

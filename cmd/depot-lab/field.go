@@ -85,8 +85,10 @@ type onMachine struct {
 
 // folders says how a machine keeps its members' folders. A command that touches none has no need of it.
 type folders struct {
-	Data        string `required:"" type:"path" help:"Where to keep its members' folders."`
-	ShareTables bool   `help:"Let its members share their first tables, if the disk is too small for copies."`
+	Data string `required:"" type:"path" help:"Where to keep its members' folders."`
+	// ShareTables takes a third of the disk. It is off since members then share cached pages, which flatters reads.
+	// Turn it on if copies do not fit. See journal/one-fill-for-a-run.md.
+	ShareTables bool `help:"Let its members share their first tables, if the disk is too small for copies."`
 }
 
 func (o onMachine) open(f folders) (*field.Machine, error) {

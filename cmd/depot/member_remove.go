@@ -22,7 +22,10 @@ type memberRemoveCmd struct {
 	Name string `arg:"" help:"The member."`
 	// Force ends a removal without the member; the time gained was not measured. It is off since edits that only that member holds are given up.
 	// Turn it on if it is gone for good, or its key is stolen. See journal/edits-of-the-removed.md.
-	Force  bool          `help:"Do not wait for it. Edits that only it holds will never reach the others."`
+	Force bool `help:"Do not wait for it. Edits that only it holds will never reach the others."`
+	// Reopen saves the edits that a removed member still holds. It is off since it trusts that member's key again, and
+	// its disk may be in other hands. Turn it on after removal_incomplete, if the caller is your own depot. See
+	// journal/announce-refills.md.
 	Reopen bool          `help:"Let a removed member in again, to hand over the edits that it says it still holds."`
 	Wait   time.Duration `default:"2m" help:"How long to wait for it to hand over its edits."`
 	target.Remote

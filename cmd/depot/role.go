@@ -29,7 +29,8 @@ type roleSetCmd struct {
 	Create []string `sep:"none" placeholder:"PREFIX" help:"It may write those keys only while they have no value."`
 	Seal   []string `sep:"none" placeholder:"PREFIX" help:"It may seal those documents."`
 	Amend  []string `sep:"none" placeholder:"PREFIX" help:"Its other rights hold for those documents even once they are sealed."`
-	// Admin is off since it grants everything. Give it to the role of those who run the cluster.
+	// Admin lets the role's holders run the cluster. It is off since it grants everything. Turn it on for the
+	// operators' role alone. See journal/switches.md.
 	Admin bool `help:"It may do everything."`
 	target.Remote
 }

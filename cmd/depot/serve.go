@@ -40,16 +40,23 @@ type serveCmd struct {
 	KeepChanges time.Duration `env:"DEPOT_KEEP_CHANGES" default:"0s" help:"How long the feed of changes keeps edits that every member has, within --log-limit."`
 	Memory      byteSize      `env:"DEPOT_MEMORY" default:"1GiB" help:"The budget for caches and buffers."`
 	MaxSiblings int           `env:"DEPOT_MAX_SIBLINGS" default:"1024" help:"Past this, a write that would only add a sibling is refused."`
-	Linger      time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
-	Neighbours  int           `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
-	RepairRate  byteSize      `env:"DEPOT_REPAIR_RATE" default:"128MiB" help:"The most bytes a second that may go to peers that are catching up."`
+	// Linger, if it is longer than the automatic one, saves processor time: 25 ms took a member from 55.6 to 51.4% of
+	// its core, in one run. It is unset since that added 16 ms to the median edit. Set it where cores are full and
+	// delay matters less. See journal/cheaper-requests.md.
+	Linger time.Duration `env:"DEPOT_LINGER" default:"0" help:"How long a busy link gathers edits before sending. 0 is automatic."`
+	// Neighbours puts rings in place of the plane, and so saves links: 16 for about 28 among 600 members. It is unset
+	// since edits then take three or four hops, and not two. Set it where links are scarce, as with many members on one
+	// machine. See journal/two-hops.md.
+	Neighbours int      `env:"DEPOT_NEIGHBOURS" default:"0" help:"How many members this one keeps links to: an even number, and the same at all. 0 is automatic."`
+	RepairRate byteSize `env:"DEPOT_REPAIR_RATE" default:"128MiB" help:"The most bytes a second that may go to peers that are catching up."`
 	fileOptions
 	// AcceptStaleData ends a wait that lasts as long as another depot's outage; the time gained was not measured. It is off since the member may
 	// then show deleted records and take revoked tokens. Turn it on for one start, when every disk is old or the runbook calls it reasonable. See
 	// journal/bugs/bug-p13-refill-without-its-write.md.
 	AcceptStaleData bool `env:"DEPOT_ACCEPT_STALE_DATA" help:"Answer from an old, empty or refused replica without waiting for peers: clients may see records go back in time."`
-	// NotResumed ends the wait of a disk image whose last edits no peer can compare. It is off since only the operator knows
-	// that, and a wrong word loses writes. It names the very edits, so it answers no later doubt. See journal/forks.md.
+	// NotResumed ends the wait of a disk image whose last edits no peer can compare. It is off since only the operator
+	// knows that, and a wrong word loses writes. Set it after edits_in_doubt, if only the disk went back. It names the
+	// very edits, so it answers no later doubt. See journal/forks.md.
 	NotResumed []dotFlag `env:"DEPOT_NOT_RESUMED" placeholder:"DOT" help:"Answers the condition edits_in_doubt, which gives the dots: only the disk went back, and the machine was not resumed from a snapshot of its memory."`
 	serving
 }
@@ -180,6 +187,8 @@ func startUnlessStopped[T io.Closer](ctx context.Context, start func() (T, error
 
 // fileOptions are those of a member and of an edge.
 type fileOptions struct {
+	// PinFiles makes files readable with no link. It is off since each then takes this site's line and disk, whether or
+	// not anyone reads it. Turn it on for the prefixes that its crews need during a cut. See journal/switches.md.
 	PinFiles  []string   `env:"DEPOT_PIN_FILES" placeholder:"PREFIX" help:"Fetch the files under these prefixes ahead of need, so that they can be read with no link."`
 	FileCache sizeOrNone `env:"DEPOT_FILE_CACHE" default:"1GiB" help:"Disk for other files that have been saved or read here. 0 keeps none."`
 }

@@ -29,11 +29,12 @@ type serving struct {
 	// it for browsers that cannot be given that authority. The gain was not measured. journal/identity.md has the member's own.
 	TLSCert string `env:"DEPOT_TLS_CERT" name:"tls-cert" and:"tls" placeholder:"FILE" predictor:"file" help:"A certificate chain to show to clients, in place of the member's own. It is read again when it changes."`
 	TLSKey  string `env:"DEPOT_TLS_KEY" name:"tls-key" and:"tls" placeholder:"FILE" predictor:"file" help:"The key of --tls-cert."`
-	// CORSOrigin lets another site's pages call the API. It is off since the console is the member's own, and no other site should be trusted
-	// unasked. Set it for a web application that is served elsewhere. The gain was not measured, and there is no journal entry.
+	// CORSOrigin lets another site's pages call the API. It is off since the console is the member's own, and no other
+	// site should be trusted unasked. Set it for a web application that is served elsewhere. See journal/switches.md.
 	CORSOrigin []string `env:"DEPOT_CORS_ORIGIN" name:"cors-origin" placeholder:"ORIGIN" help:"A web site whose pages may call the API, such as https://tablet.example, or * for any."`
-	// InsecureHTTP spares clients the certificates. It is off since anybody on the network could read tokens and records. Turn it on behind a
-	// proxy that ends TLS, or for a test cluster, on a private network. The gain was not measured, and there is no journal entry.
+	// InsecureHTTP spares clients the certificates. It is off since anybody on the network could read tokens and
+	// records. Turn it on behind a proxy that ends TLS, or for a test cluster, on a private network. See
+	// journal/switches.md.
 	InsecureHTTP bool `env:"DEPOT_INSECURE_HTTP" name:"insecure-http" help:"Serve plain HTTP off loopback too: tokens and records cross the network unencrypted."`
 	// Pprof shows where time and memory go. It is off since it asks for no token. Turn it on while tracing a slow member. Its cost and gain were
 	// not measured; journal/timer-slack.md says what it misses.

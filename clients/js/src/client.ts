@@ -56,7 +56,10 @@ export interface ChangesOptions extends ReadOptions {
   limit?: number;
   /** How long to wait for an edit if there is none, up to a minute. */
   waitMs?: number;
-  /** Gives each edit of a document that document, as it is now. */
+  /**
+   * Gives each edit of a document that document, as it is now, which saves a read. It is off since a page then took
+   * 10 ms, and not 2.3. Turn it on to keep a copy of the documents. See journal/reads-and-the-feed.md.
+   */
   includeDocs?: boolean;
 }
 

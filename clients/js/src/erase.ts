@@ -13,7 +13,10 @@ export interface EraseScope extends ReadOptions {
 }
 
 export interface EraseOptions extends EraseScope {
-  /** Erases. Otherwise the records are only counted. */
+  /**
+   * Erases. It is off, so that the records are only counted, since nothing undoes an erasure. Turn it on once the
+   * count looks right. See journal/switches.md.
+   */
   apply?: boolean;
   /** Is needed to erase a prefix. If that has more live records, the code is `conflict`, and nothing is erased. */
   atMost?: number;

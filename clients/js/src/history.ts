@@ -66,7 +66,10 @@ export interface HistoryOptions extends ReadOptions {
   /** Both are included. */
   since?: Date | string;
   until?: Date | string;
-  /** Gives each edit what it changed. */
+  /**
+   * Gives each edit what it changed. It is off since the archive must then work out the record before each edit. Turn
+   * it on to show edits to a person. See journal/archives.md.
+   */
   diffs?: boolean;
   pageSize?: number;
   /** The `next` of an earlier page. */

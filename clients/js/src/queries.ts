@@ -23,7 +23,10 @@ export interface Selection {
   where?: Record<string, Scalar | Operators>;
   /** Uses this index and no other. */
   index?: string;
-  /** Reads every document if no index is ready, which takes minutes among millions. */
+  /**
+   * Reads every document if no index is ready. It is off since that takes minutes among millions. Turn it on for a
+   * question that is asked once. See journal/indexes.md.
+   */
   scan?: boolean;
   signal?: AbortSignal;
 }

@@ -14,7 +14,10 @@ export interface ResolveOptions extends ReadOptions {
   /** Only documents' conflicts at or inside these paths, such as "/status". */
   fields?: string[];
   only?: "docs" | "values";
-  /** Makes the writes. Otherwise it is a dry run. */
+  /**
+   * Makes the writes. It is off, for a dry run, since a rule discards values that a person should see first. Turn it
+   * on once the dry run looks right. See journal/switches.md.
+   */
   apply?: boolean;
   /** In records, of which 1,000 is the most. */
   pageSize?: number;

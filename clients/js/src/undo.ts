@@ -14,9 +14,15 @@ export interface UndoOptions extends ReadOptions {
   /** Both are included. */
   since: Date | string;
   until?: Date | string;
-  /** Makes the writes. Otherwise it is a dry run. */
+  /**
+   * Makes the writes. It is off, for a dry run, since a wrong author or time would take back good edits. Turn it on
+   * once the dry run looks right. See journal/switches.md.
+   */
   apply?: boolean;
-  /** Goes on though the archive lacks edits, and so may bring back a value that one of those removed. */
+  /**
+   * Goes on though the archive lacks edits. It is off since the undo may then bring back a value that one of those
+   * removed. Turn it on for a gap that will never be filled. See journal/undo.md.
+   */
   despiteGaps?: boolean;
   /** In edits, of which 1,000 is the most. */
   pageSize?: number;

@@ -61,7 +61,8 @@ func (v vault) has(f client.File, verify bool) bool {
 type backupCmd struct {
 	Dir    string `arg:"" predictor:"dir" help:"The folder, which is made if it is missing."`
 	Prefix string `help:"Only keys that start with this."`
-	// Verify is off since it reads the whole folder. Give it now and then, to find damage to the backup's own disk.
+	// Verify finds and mends damage to the backup's own disk. It is off since it reads the whole folder, where a plain
+	// run only adds what is new. Turn it on now and then. See journal/switches.md.
 	Verify bool `help:"Read what the folder has too, and replace whatever is damaged."`
 	target.Remote
 }

@@ -20,7 +20,8 @@ import (
 
 // saving is what the commands that save a file have in common.
 type saving struct {
-	// Add is off since it makes a conflict. Give it to keep another file beside the rest.
+	// Add keeps another file beside the rest. It is off since that makes a conflict. Turn it on when both are wanted.
+	// See journal/switches.md.
 	Add    bool `help:"Replace nothing: add the file as a sibling."`
 	Copies int  `placeholder:"N" help:"Wait up to five seconds until this many disks hold the file."`
 	target.Remote

@@ -17,9 +17,11 @@ import (
 type DeleteCmd struct {
 	Key     string      `arg:"" help:"The key."`
 	Context contextFlag `help:"Delete exactly what this context, from depot get, had seen."`
-	// WithFiles is off since files may outlive their record, as evidence does. Give it when they should not.
+	// WithFiles saves deleting a record's files one by one. It is off since files may have to outlive their record, as
+	// evidence does. Turn it on when they should not. See journal/switches.md.
 	WithFiles bool `help:"Then delete the key's file too, and the files under KEY/."`
-	// Amend is off since a sealed document should not go by a slip. Give it to withdraw one.
+	// Amend withdraws a sealed document. It is off since an old clean-up script would otherwise delete signed ones.
+	// Turn it on for one that you mean to withdraw. See journal/seals.md.
 	Amend bool `help:"Delete a document even if it is sealed. This needs the amend right, and its seals stay."`
 	space
 	target.Remote

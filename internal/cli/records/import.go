@@ -26,15 +26,22 @@ const importPatience = 2 * time.Minute
 
 // ImportCmd is depot import.
 type ImportCmd struct {
-	File         string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
-	Key          *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
-	Number       []string          `sep:"none" placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
-	Delimiter    delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
-	DecimalPoint bool              `help:"Read a number such as 1.250 as a decimal, though semicolons are between the cells."`
-	KeepTotals   bool              `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
-	KeepHeaders  bool              `help:"Import a CSV's row that has only some of its header's names, which otherwise stops the import."`
-	Rejects      string            `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
-	DryRun       bool              `help:"Check the whole file, and say what would be imported. Write nothing."`
+	File      string            `arg:"" default:"-" predictor:"file" help:"The file. With - or none, standard input."`
+	Key       *bulk.KeyTemplate `placeholder:"TEMPLATE" help:"Make a document of each row or object, under a key such as 'part/{serial}'."`
+	Number    []string          `sep:"none" placeholder:"COLUMN" help:"A CSV's column that holds numbers. Other cells are strings."`
+	Delimiter delimiter         `placeholder:"CHAR" help:"What separates a CSV's cells, if not a comma: ';', '|' or tab."`
+	// DecimalPoint reads 1.250 as a decimal from the first row. It is off since, between semicolons, that may mean
+	// 1,250. Turn it on if the file has no separators of thousands. See
+	// journal/bugs/bug-public18-semicolons-and-decimal-points.md.
+	DecimalPoint bool `help:"Read a number such as 1.250 as a decimal, though semicolons are between the cells."`
+	// KeepTotals takes a record whose name is Total. It is off since such a row is usually a spreadsheet's sums. Turn
+	// it on once you have looked at the row. See journal/import-files.md.
+	KeepTotals bool `help:"Import a CSV's row of 'Total' and numbers, which is otherwise a bad record."`
+	// KeepHeaders takes a record that looks like a header. It is off since a joined file's rows would then land in the
+	// wrong fields. Turn it on once you have looked at the row. See journal/import-files.md.
+	KeepHeaders bool   `help:"Import a CSV's row that has only some of its header's names, which otherwise stops the import."`
+	Rejects     string `placeholder:"FILE" predictor:"file" help:"Go on past bad records, and write each here, with its line and the cause."`
+	DryRun      bool   `help:"Check the whole file, and say what would be imported. Write nothing."`
 	// SkipExisting keeps an old file from bringing back, as siblings, values that crews have since replaced; that gain was not measured. It is off
 	// since it leaves lines out. Turn it on to repeat an import into a cluster that is in use. See journal/import.md.
 	SkipExisting bool `help:"Leave alone any key that has a value already."`
@@ -44,8 +51,9 @@ type ImportCmd struct {
 	// SkipDeleted lets a repeated import succeed after crews' deletes. It is off since a record that was lost with a disk
 	// looks deleted too. Turn it on if the cluster has lost nothing. See journal/import-progress.md.
 	SkipDeleted bool `xor:"deleted" help:"Take the missing records that an earlier import of this file saved for deleted, and leave them out."`
-	// AllowBehind lets a depot that is cut off load new records. It is off since counts that exist elsewhere would be doubled.
-	// See journal/bugs/bug-lead5-import-at-a-member-that-is-behind.md.
+	// AllowBehind lets a depot that is cut off load new records. It is off since counts that exist elsewhere would be
+	// doubled. Turn it on for records that no other depot has. See
+	// journal/bugs/bug-lead5-import-at-a-member-that-is-behind.md.
 	AllowBehind bool `help:"Import at a site that is cut off, is catching up, or lacks the file's increments. Give it only for records that no other depot has."`
 	Parallel    int  `default:"8" help:"How many batches to send at once."`
 	target.Remote

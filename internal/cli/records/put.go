@@ -18,8 +18,8 @@ type PutCmd struct {
 	Key     string      `arg:"" help:"The key."`
 	Value   string      `arg:"" default:"-" help:"The value. With - or none, standard input."`
 	Context contextFlag `xor:"replacing" help:"Replace exactly what this context, from depot get, had seen."`
-	// Add saves without reading, and replaces nothing. It is off since it makes a conflict. Give it to keep another value beside the rest. The
-	// gain was not measured, and there is no journal entry.
+	// Add saves without reading, and replaces nothing. It is off since that makes a conflict. Turn it on to keep
+	// another value beside the rest. See journal/switches.md.
 	Add bool `xor:"replacing" help:"Replace nothing: add the value as a sibling."`
 	target.Remote
 }

@@ -25,7 +25,8 @@ type QueryCmd struct {
 	Limit   uint     `placeholder:"N" help:"Stop after this many documents."`
 	Reverse bool     `help:"List them backwards."`
 	Index   string   `placeholder:"NAME" help:"Use this index and no other."`
-	// Scan is off since it takes minutes among millions of documents. Give it for a question that is asked once.
+	// Scan answers with no index. It is off since it reads every document, which took 10 µs each. Turn it on for a
+	// question that is asked once. See journal/indexes.md.
 	Scan bool `help:"Read every document if no index is ready."`
 	contexts
 	target.Remote

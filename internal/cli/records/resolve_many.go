@@ -17,7 +17,8 @@ type many struct {
 	Prefix *string     `help:"Settle the conflicts of every key that starts with this, in place of one key."`
 	Prefer settle.Rule `placeholder:"RULE" help:"With --prefix, which value to keep: member:NAME, author:NAME, greatest, least, or by the sites' clocks latest or earliest."`
 	Field  []string    `sep:"none" placeholder:"PATH" help:"With --prefix, only documents' conflicts at or inside this path, such as /status; may be repeated."`
-	// Apply is off since a rule discards crews' values, which a person should see first.
+	// Apply makes the writes. It is off since a rule discards crews' values, which a person should see first. Turn it
+	// on once the dry run looks right. See journal/switches.md.
 	Apply bool `help:"With --prefix, write what has been decided. Otherwise it is a dry run."`
 }
 

@@ -19,7 +19,8 @@ type SealCmd struct {
 	Key   string  `arg:"" help:"The document's key."`
 	Patch *string `arg:"" name:"json" optional:"" help:"A JSON merge patch to apply as it is signed. With -, standard input."`
 	ETag  *string `name:"etag" help:"Sign only if the document is still as the depot get --json that gave this showed it."`
-	// Amend is off since it puts other content in force than somebody has signed. Give it to correct that, or to accept an amendment.
+	// Amend corrects a sealed document. It is off since it puts other content in force than somebody has signed. Turn
+	// it on for a correction, or to accept an amendment. See journal/seals.md.
 	Amend bool `help:"Sign a sealed document with other content. This needs the amend right."`
 	target.Remote
 }

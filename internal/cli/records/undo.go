@@ -24,7 +24,8 @@ type UndoCmd struct {
 	Author string  `required:"" help:"Whose edits to undo."`
 	Since  moment  `required:"" placeholder:"TIME" help:"Undo the edits from then on: 2027-01-05T12:00:00Z, a local '2027-01-05 12:00', or an age such as 90m or 3d."`
 	Until  moment  `placeholder:"TIME" help:"Only edits up to then."`
-	// Apply is off since a wrong author or time would take back good edits, which a person should see first.
+	// Apply makes the writes. It is off since a wrong author or time would take back good edits. Turn it on once the
+	// dry run looks right. See journal/switches.md.
 	Apply bool `help:"Make the writes. Otherwise it is a dry run."`
 	// DespiteGaps lets an undo go on while the archive lacks edits. It is off since one of those may have removed a
 	// value that would come back. Turn it on for a gap that will never be filled. See journal/undo.md.

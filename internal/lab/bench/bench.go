@@ -42,7 +42,9 @@ type Setting struct {
 	RoundTrip time.Duration `default:"60ms" group:"Links" help:"Round trip between members."`
 	Mbit      float64       `default:"100" group:"Links" help:"Each member's Mbit/s, each way; 0 is unlimited."`
 	Loss      float64       `default:"${loss=0}" group:"Links" help:"Percent of packets lost."`
-	Packets   bool          `group:"Links" help:"Carry packets of 1,500 bytes, so that TCP itself is measured. Run it as root, under unshare --net."`
+	// Packets measures the kernel's TCP too. It is off since it needs root, and more of the lab's time. Turn it on
+	// after a change to the transport. See journal/real-packets.md.
+	Packets bool `group:"Links" help:"Carry packets of 1,500 bytes, so that TCP itself is measured. Run it as root, under unshare --net."`
 
 	Depot    string        `type:"existingfile" group:"Members" help:"The depot program (default: build it from this checkout)."`
 	StandIn  string        `type:"existingfile" group:"Members" help:"The same, built with -tags standin."`

@@ -13,8 +13,10 @@ type Tuning struct {
 	Timeout time.Duration
 
 	// In a cluster that is too small for a plane, a member has two neighbours on each of Rings.
-	// RingsOnly asks for that at any size, which costs fewer links and more hops: see journal/two-hops.md.
-	Rings     int
+	Rings int
+	// RingsOnly asks for that at any size, which saves a third of the frames among 600 members. It is off since the
+	// model's p99 then rose from 265 to 289 ms. --neighbours turns it on, for a cluster that must keep fewer links.
+	// See journal/two-hops.md.
 	RingsOnly bool
 	// The route for a member whose edits come at NarrowRate a second keeps to about NarrowLinks of the links.
 	NarrowRate  float64

@@ -141,6 +141,7 @@ class Client(EraseCalls, FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoC
 
     # Indexes and queries
 
+    # scan is off since it reads every document. Turn it on for a question that is asked once. See journal/indexes.md.
     def query(
         self, prefix: str = "", where: Json | None = None, *, fields: Iterable[str] | None = None, reverse: bool = False,
         scan: bool = False, index: str = "", page_size: int = 100, contexts: bool = True,
@@ -264,6 +265,8 @@ class Client(EraseCalls, FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoC
                 time.sleep(backoff(failures, error))
                 failures += 1
 
+    # include_docs saves a read for each edit. It is off since a page then took 10 ms, and not 2.3. Turn it on to keep a
+    # copy of the documents. See journal/reads-and-the-feed.md.
     def changes(
         self, after: str = "now", *, prefix: str = "", limit: int = 1000, wait: float = 0, include_docs: bool = False,
     ) -> Changes:

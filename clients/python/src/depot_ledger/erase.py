@@ -63,6 +63,7 @@ class EraseCalls:
 
     _transport: Transport
 
+    # apply is off since nothing undoes an erasure. Turn it on once the count looks right. See journal/switches.md.
     def erase(
         self, key: str | None = None, *, prefix: str | None = None, apply: bool = False, at_most: int | None = None
     ) -> Erased:

@@ -82,6 +82,8 @@ class HistoryCalls:
 
     _transport: Transport
 
+    # diffs gives each edit what it changed. It is off since the archive must then work out the record before each edit.
+    # Turn it on to show edits to a person. See journal/archives.md.
     def history(
         self,
         key: str | None = None,

@@ -49,6 +49,8 @@ class ResolveCalls:
 
     _transport: Transport
 
+    # apply is off since a rule discards values that a person should see first. Turn it on once the dry run looks right.
+    # See journal/switches.md.
     def resolve(
         self,
         prefix: str,

@@ -54,6 +54,8 @@ class UndoCalls:
 
     _transport: Transport
 
+    # apply is off since a wrong author or time would take back good edits: turn it on once the dry run looks right.
+    # Turn despite_gaps on only for a gap that will never be filled. See journal/switches.md and journal/undo.md.
     def undo(
         self,
         key: str | None = None,
