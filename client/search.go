@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"iter"
 	"net/http"
 	"slices"
@@ -16,7 +15,7 @@ import (
 //	client.Where{"/batch": "B0042", "/due": client.Is{"$lt": "2027-02-01"}}
 type Where map[string]any
 
-// Is holds any of $lt, $lte, $gt, $gte, $in, $prefix and $contains.
+// Is holds any of $lt, $lte, $gt, $gte, $ne, $in, $prefix, $exists and $contains. A missing field meets $ne.
 type Is map[string]any
 
 // A Search chooses documents by what is in them. A field in conflict matches by every one of its values.
@@ -56,6 +55,7 @@ type queryRequest struct {
 	Contexts bool   `json:"contexts"`
 	Count    bool   `json:"count,omitempty"`
 	Group    string `json:"group,omitempty"`
+	Sum      string `json:"sum,omitempty"`
 }
 
 func (c *Client) query(ctx context.Context, q queryRequest, answer any) error {
@@ -84,68 +84,60 @@ func (c *Client) Query(ctx context.Context, s Search) iter.Seq2[Document, error]
 }
 
 // Count returns how many documents match.
-func (c *Client) Count(ctx context.Context, s Search) (total int64, _ error) {
-	if err := c.countInParts(ctx, s, "", func(part partCount) { total += part.Count }); err != nil {
+func (c *Client) Count(ctx context.Context, s Search) (int64, error) {
+	var total Total
+	if err := c.countInParts(ctx, s, "", "", func(part partCount) error { return total.add(part.Total) }); err != nil {
 		return 0, err
 	}
-	return total, nil
+	return total.Count, nil
 }
 
 // Groups counts the documents that match by their booleans, numbers and strings at a path, in that order.
 // A document in conflict counts under each of its values, and one with no such value under none.
 func (c *Client) Groups(ctx context.Context, s Search, path string) ([]Group, error) {
-	if path == "" {
-		return nil, fmt.Errorf("%w: groups need a path, such as /status", ErrBadRequest)
-	}
-	groups, places := []Group{}, map[string]int{}
-	err := c.countInParts(ctx, s, path, func(part partCount) {
-		for _, g := range part.Groups {
-			if i, seen := places[string(g.Value)]; seen {
-				groups[i].Count += g.Count
-			} else {
-				places[string(g.Value)], groups = len(groups), append(groups, g)
-			}
-		}
-	})
+	totals, err := c.totalsBy(ctx, s, path, "")
 	if err != nil {
 		return nil, err
 	}
-	sortGroups(groups)
+	groups := make([]Group, len(totals))
+	for i, t := range totals {
+		groups[i] = Group{t.Value, t.Count}
+	}
 	return groups, nil
 }
 
 // A partCount is what a replica has counted in one call's time.
 type partCount struct {
-	Count  int64   `json:"count"`
-	Groups []Group `json:"groups"`
-	Next   string  `json:"next"`
+	Total
+	Groups []GroupTotal `json:"groups"`
+	Next   string       `json:"next"`
 }
 
-func (c *Client) countInParts(ctx context.Context, s Search, group string, add func(partCount)) error {
-	q := queryRequest{Search: Search{Prefix: s.Prefix, Where: s.Where, Index: s.Index, Scan: s.Scan}, Count: true, Group: group}
+func (c *Client) countInParts(ctx context.Context, s Search, group, sum string, add func(partCount) error) error {
+	q := queryRequest{Search: Search{Prefix: s.Prefix, Where: s.Where, Index: s.Index, Scan: s.Scan}, Count: true, Group: group, Sum: sum}
 	for {
 		var part partCount
 		if err := c.query(ctx, q, &part); err != nil {
 			return err
 		}
-		if add(part); part.Next == "" {
-			return nil
+		if err := add(part); err != nil || part.Next == "" {
+			return err
 		}
 		q.After = part.Next
 	}
 }
 
 // sortGroups is stable, so numbers that a float cannot tell apart stay in the replica's order.
-func sortGroups(groups []Group) {
+func sortGroups(groups []GroupTotal) {
 	type ranked struct {
-		Group
+		GroupTotal
 		kind   int
 		number float64
 		text   string
 	}
 	all := make([]ranked, len(groups))
 	for i, g := range groups {
-		r := ranked{Group: g, text: string(g.Value)}
+		r := ranked{GroupTotal: g, text: string(g.Value)}
 		if json.Unmarshal(g.Value, &r.text) == nil {
 			r.kind = 2
 		} else if r.text != "true" && r.text != "false" {
@@ -158,6 +150,6 @@ func sortGroups(groups []Group) {
 		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.number, b.number), cmp.Compare(a.text, b.text))
 	})
 	for i, r := range all {
-		groups[i] = r.Group
+		groups[i] = r.GroupTotal
 	}
 }

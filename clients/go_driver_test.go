@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 	"sync/atomic"
 	"testing"
@@ -87,6 +88,15 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 	case "groups":
 		groups, err := d.Groups(d.ctx, q.search(t), q.Fields[0])
 		a.Groups, _ = json.Marshal(groups)
+		return a, err
+	case "sum":
+		total, err := d.Sum(d.ctx, q.search(t), q.Fields[0])
+		return answer{Keys: []string{fmt.Sprintf("%d %s %d", total.Count, total.Sum, total.Skipped)}}, err
+	case "sums":
+		totals, err := d.Sums(d.ctx, q.search(t), q.Fields[0], q.Fields[1])
+		for _, g := range totals {
+			a.Keys = append(a.Keys, fmt.Sprintf("%s %d %s %d", g.Value, g.Count, g.Sum, g.Skipped))
+		}
 		return a, err
 	case "create_index":
 		_, err = d.CreateIndex(d.ctx, client.IndexSpec{Name: q.Index, Prefix: q.Key, Fields: q.Fields})

@@ -39,6 +39,8 @@ func queries(u *user) {
 	u.want("groups in parts", u.do(groups).Groups, raw(`[{"value":true,"count":1},{"value":1,"count":3},{"value":9,"count":1},
 		{"value":10,"count":1},{"value":"1","count":1},{"value":"ｚ","count":1},{"value":"🚂","count":1}]`))
 
+	sums(u)
+
 	u.proxy.next(loseAnswer) // a query writes nothing, so it is never in doubt
 	u.refused("bad_request", request{Call: "query", Where: raw(`{"/batch":{"$like":"B"}}`)})
 	u.refused("bad_request", request{Call: "delete_index", Index: "../members/leeds"})

@@ -106,6 +106,14 @@ const calls = {
   },
   count: async (q) => ({ count: await client.count({ prefix: q.key, where: q.where, scan: q.scan }) }),
   groups: async (q) => ({ groups: await client.groups(q.fields[0], { prefix: q.key, where: q.where }) }),
+  sum: async (q) => {
+    const total = await client.sum(q.fields[0], { prefix: q.key, where: q.where, scan: q.scan });
+    return { keys: [`${total.count} ${total.exact} ${total.skipped}`] };
+  },
+  sums: async (q) => {
+    const totals = await client.sums(q.fields[0], q.fields[1], { prefix: q.key, where: q.where });
+    return { keys: totals.map((t) => `${JSON.stringify(t.value)} ${t.count} ${t.sum} ${t.skipped}`) };
+  },
   create_index: async (q) => ({ kind: (await client.createIndex({ name: q.index, prefix: q.key, fields: q.fields })).name }),
   delete_index: (q) => client.deleteIndex(q.index),
   indexes: async () => ({ keys: (await client.indexes()).map((i) => `${i.name} ${i.state}`) }),

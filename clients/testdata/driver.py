@@ -119,6 +119,12 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
         return {"count": client.count(key, **q)}
     if call == "groups":
         return {"groups": [vars(g) for g in client.groups(key, q["where"], by=q["fields"][0])]}
+    if call == "sum":
+        total = client.sum(key, q["where"], of=q["fields"][0], scan=True)
+        return {"keys": [f"{total.count} {total.sum} {total.skipped}"]}
+    if call == "sums":
+        totals = client.sums(key, q["where"], of=q["fields"][0], by=q["fields"][1])
+        return {"keys": [f"{json.dumps(t.value)} {t.count} {t.sum} {t.skipped}" for t in totals]}
     if call == "create_index":
         return {"kind": client.create_index(q["index"], q["fields"], prefix=key).name}
     if call == "delete_index":

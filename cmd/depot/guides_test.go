@@ -78,6 +78,11 @@ func TestTheSealGuidesExamplesDoWhatItSays(t *testing.T) {
 		`it is sealed\n`, `: no longer in force\n(.*\n){5}sealed at york .*: in force\n`)...)
 }
 
+func TestTheReportGuidesExamplesPrintWhatItShows(t *testing.T) {
+	t.Parallel()
+	followAtTheReadmesMember(t, "docs/reports.md", append(shownAnswers(t, "docs/reports.md"), `\norder/1 +- +"done"\n`)...)
+}
+
 func TestTheCommandGuidesExamplesPrintWhatItShows(t *testing.T) {
 	t.Parallel()
 	followAtTheReadmesMember(t, "docs/cli.md", shownAnswers(t, "docs/cli.md")...)

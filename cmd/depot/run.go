@@ -30,7 +30,7 @@ type commands struct {
 	Delete    records.DeleteCmd    `cmd:"" group:"Records" help:"Delete a key's value, or its document."`
 	Batch     records.BatchCmd     `cmd:"" group:"Records" help:"Make several writes as one, on conditions."`
 	Scan      records.ScanCmd      `cmd:"" group:"Records" help:"List keys, and their values or documents."`
-	Query     records.QueryCmd     `cmd:"" group:"Records" help:"Find or count documents by what is in them."`
+	Query     records.QueryCmd     `cmd:"" group:"Records" help:"Find, count or add up documents by what is in them."`
 	Index     records.IndexCmd     `cmd:"" group:"Records" help:"Create, list and delete indexes."`
 	Schema    records.SchemaCmd    `cmd:"" group:"Records" help:"Set, list and delete the schemas of documents."`
 	File      filecmd.FileCmd      `cmd:"" group:"Records" help:"Save, download, list and back up files."`

@@ -31,6 +31,7 @@ type queryBody struct {
 	Contexts *bool          `json:"contexts"`
 	Count    bool           `json:"count"`
 	Group    string         `json:"group"`
+	Sum      string         `json:"sum"`
 	Scan     bool           `json:"scan"`
 	Index    string         `json:"index"`
 }
@@ -80,7 +81,8 @@ func (c *call) readQuery() (index.Query, error) {
 	}
 	q := index.Query{
 		Limit: *cmp.Or(body.Limit, new(scanLimitDefault)), Reverse: body.Reverse, Fields: body.Fields,
-		NoContexts: body.Contexts != nil && !*body.Contexts, Count: body.Count, Group: body.Group, Scan: body.Scan, Index: body.Index,
+		NoContexts: body.Contexts != nil && !*body.Contexts, Count: body.Count, Group: body.Group, Sum: body.Sum,
+		Scan: body.Scan, Index: body.Index,
 	}
 	if q.Limit < 1 || q.Limit > scanLimitMax {
 		return q, badRequest.with("limit must be a number from 1 to %d", scanLimitMax)
@@ -92,6 +94,9 @@ func (c *call) readQuery() (index.Query, error) {
 	}
 	if err := selector.CheckPath(q.Group); err != nil && q.Group != "" {
 		return q, badRequest.with("in group, %v", err)
+	}
+	if err := selector.CheckPath(q.Sum); err != nil && q.Sum != "" {
+		return q, badRequest.with("in sum, %v", err)
 	}
 	var signed bool
 	if q.After, signed = c.signer.OpenCursor(body.After); !signed && body.After != "" {
@@ -121,10 +126,10 @@ func (a *answer) found(q *index.Query, found *index.Answer) {
 	case q.Group != "":
 		a.raw(`{"groups":`).list(len(found.Groups), func(i int) {
 			a.raw(`{"value":`).json(found.Groups[i].Value.JSON())
-			a.buf = append(strconv.AppendInt(a.raw(`,"count":`).buf, found.Groups[i].Count, 10), '}')
+			a.raw(",").total(q, &found.Groups[i].Total).raw("}")
 		})
-	case q.Count:
-		a.buf = strconv.AppendInt(a.raw(`{"count":`).buf, found.Count, 10)
+	case q.Count || q.Sum != "":
+		a.raw("{").total(q, &found.Total)
 	case q.Fields != nil: // with no context and no tag, which would stand for fields that the client has not seen
 		a.raw(`{"items":`).list(len(found.Items), func(i int) {
 			a.raw(`{"key":`).quote(clientKey(found.Items[i].Key)).document(found.Items[i].Document)
@@ -134,4 +139,13 @@ func (a *answer) found(q *index.Query, found *index.Answer) {
 		a.noContexts = q.NoContexts
 		a.raw(`{"items":`).items(found.Items)
 	}
+}
+
+// total writes the members of a count, and of its sum if the query has one.
+func (a *answer) total(q *index.Query, t *index.Total) *answer {
+	if a.buf = strconv.AppendInt(a.raw(`"count":`).buf, t.Count, 10); q.Sum != "" {
+		a.buf = t.Sum.Append(a.raw(`,"sum":`).buf)
+		a.buf = strconv.AppendInt(a.raw(`,"skipped":`).buf, t.Skipped, 10)
+	}
+	return a
 }

@@ -23,6 +23,7 @@ type PartID struct {
 type Field struct {
 	Values [][]byte // as JSON; only one that is inside an array may be an object
 	Names  []string // of its members, if it is an object
+	Object bool     // it is one, perhaps with no members
 	// Plain says that the field is empty, or is the one value that Holder wrote, and that the record has no ban or remaking.
 	// An edit then changes it only by cutting that part, or by writing at its Anchor or inside that.
 	Plain  bool
@@ -43,6 +44,7 @@ func (d *Document) Ordinary() bool {
 func (d *Document) field(path string) Field {
 	f := Field{Plain: d.Ordinary()}
 	if n := d.nodes[path]; n.present() {
+		f.Object = n.object != nil
 		for _, v := range n.values {
 			f.Values = append(f.Values, v.JSON)
 		}

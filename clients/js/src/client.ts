@@ -7,6 +7,7 @@ import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPat
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
 import { parseSeals, type Seal, type SealItem } from "./seals.js";
 import { mergeSessions } from "./session.js";
+import { addTotals, checkedPath, type GroupTotal, type Total } from "./totals.js";
 import { backoff, type ClientOptions, queryPath, readPath, sleep, Transport, worthRetrying } from "./transport.js";
 import { update } from "./update.js";
 import { bytesOf, wellFormed } from "./values.js";
@@ -183,8 +184,17 @@ export class Client extends EraseCalls {
 
   /** Counts the documents that match by their booleans, numbers and strings at a path. A conflict counts under each value. */
   async groups(path: string, selection: Selection = {}): Promise<Group[]> {
-    if (!path) throw new DepotError("bad_request", "groups need a path, such as /status");
-    return addGroups(this.#parts(selection, { group: path }));
+    return addGroups(this.#parts(selection, { group: checkedPath("a group", path) }));
+  }
+
+  /** Adds up the numbers at a path of the documents that match. It is quick if one index has that field and those of `where`. */
+  async sum(path: string, selection: Selection = {}): Promise<Total> {
+    return (await addTotals(this.#parts(selection, { sum: checkedPath("a sum", path) })))[0];
+  }
+
+  /** Does as {@link sum} for each of the {@link groups} of the path `by`. */
+  async sums(path: string, by: string, selection: Selection = {}): Promise<GroupTotal[]> {
+    return addTotals(this.#parts(selection, { sum: checkedPath("a sum", path), group: checkedPath("a group", by) }));
   }
 
   /** Declares an index, which every replica then builds. It needs admin rights, and may be repeated. */

@@ -15,5 +15,6 @@ export { Tablet } from "./tablet/tablet.js";
 export type { PendingSave, TabletOptions, TabletSettings, TabletStatus } from "./tablet/tablet.js";
 export type { Erased, EraseOptions, EraseScope, Erasure, ErasureSite } from "./erase.js";
 export type { Token } from "./token.js";
+export type { GroupTotal, Total } from "./totals.js";
 export type { ClientOptions } from "./transport.js";
 export type { LeftField, UndoOp, UndoOptions, UndoPage } from "./undo.js";

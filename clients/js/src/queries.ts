@@ -10,6 +10,9 @@ export interface Operators {
   $lte?: string | number;
   $gt?: string | number;
   $gte?: string | number;
+  /** A missing field meets this too, as does an array or a set. */
+  $ne?: Scalar;
+  $exists?: boolean;
   $in?: Scalar[];
   $prefix?: string;
   /** An array's element, or a set's name. */
@@ -97,7 +100,7 @@ export async function addGroups(parts: AsyncIterable<{ data: { groups: Group[] }
 const kinds = ["boolean", "number", "string"];
 
 /** Orders values as a replica does. Its strings go by code points, and JavaScript's by UTF-16 units. */
-function compare(a: Scalar, b: Scalar): number {
+export function compare(a: Scalar, b: Scalar): number {
   if (typeof a !== "string" || typeof b !== "string") {
     return kinds.indexOf(typeof a) - kinds.indexOf(typeof b) || Number(a) - Number(b);
   }

@@ -21,6 +21,7 @@ type QueryCmd struct {
 	Prefix  string   `help:"Only documents whose keys start with this."`
 	Count   bool     `help:"Print only how many match."`
 	Group   *string  `placeholder:"PATH" help:"Count the matches by this field's values."`
+	Sum     *string  `placeholder:"PATH" help:"Add up this field's numbers, beside each count."`
 	Fields  []string `placeholder:"PATH" help:"Print only these fields."`
 	Limit   uint     `placeholder:"N" help:"Stop after this many documents."`
 	Reverse bool     `help:"List them backwards."`
@@ -33,16 +34,19 @@ type QueryCmd struct {
 }
 
 func (*QueryCmd) Help() string {
-	return display.Help("Finds documents by what is in them. A condition is a value, or an object of $lt, $lte, $gt, $gte, $in, $prefix and $contains. "+
+	return display.Help("Finds documents by what is in them. A condition is a value, or an object of $lt, $lte, $gt, $gte, $ne, $in, $prefix, $exists and $contains. "+
 		"A field in conflict matches by every one of its values.",
 		`depot query --prefix part/ '{"/batch": "B0042"}'`,
 		`depot query --prefix part/ '{"/due": {"$lt": "2027-02-01"}}' --fields /due,/wagon`,
-		"depot query --prefix wagon/ --group /status")
+		`depot query --prefix order/ '{"/status": "done", "/_seal": {"$exists": false}}'`,
+		"depot query --prefix stock/ --group /part --sum /count")
 }
 
+func (c *QueryCmd) counts() bool { return c.Count || c.Group != nil || c.Sum != nil }
+
 func (c *QueryCmd) Validate() error {
-	if (c.Count || c.Group != nil) && (len(c.Fields) > 0 || c.Limit > 0 || c.Reverse) {
-		return errors.New("--fields, --limit and --reverse are for a list of documents, and not for --count or --group")
+	if c.counts() && (len(c.Fields) > 0 || c.Limit > 0 || c.Reverse) {
+		return errors.New("--fields, --limit and --reverse are for a list of documents, and not for --count, --group or --sum")
 	}
 	return nil
 }
@@ -57,12 +61,18 @@ func (c *QueryCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.
 		PageSize: int(min(cmp.Or(c.Limit, listPage), listPage)), NoContexts: c.NoContexts || !c.JSON,
 	}
 	switch {
+	case c.Sum != nil:
+		err = c.sum(ctx, t, depot, search)
 	case c.Group != nil:
 		err = c.group(ctx, t, depot, search)
 	case c.Count:
 		err = c.count(ctx, t, depot, search)
 	default:
 		err = c.list(ctx, t, depot, search)
+	}
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Code == client.ErrNoIndex && refusal.Declare == nil && len(where) > 0 {
+		const why = "no index can serve only $ne and $exists: add a condition of another kind (no_index)"
+		return exit.Fail(exit.Usage, "--scan, which reads every document", why)
 	}
 	return explainQuery(err)
 }

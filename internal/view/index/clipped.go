@@ -24,7 +24,7 @@ func (w *walker) add(c *candidate, doc *document.Document) error {
 		return nil
 	}
 	groups, err := w.groupsOf(c, doc)
-	w.page.addToGroups(groups)
+	w.page.addToGroups(groups, doc)
 	return err
 }
 

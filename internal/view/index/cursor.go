@@ -12,7 +12,7 @@ import (
 
 var (
 	// ErrBadCursor refuses an After that no page of the same query gave.
-	ErrBadCursor = fmt.Errorf(`%w: after must be the "next" of an earlier page, with the same prefix, where, reverse, count and group`, selector.ErrBad)
+	ErrBadCursor = fmt.Errorf(`%w: after must be the "next" of an earlier page, with the same prefix, where, reverse, count, group and sum`, selector.ErrBad)
 	// ErrCursorGone says that a query cannot go on without the risk of missing a document, or giving one twice.
 	ErrCursorGone = errors.New("the index has changed since the query's first page, and this member does not have it as it was then; begin the query again")
 )
@@ -74,7 +74,11 @@ func (q *Query) hash() uint64 {
 		for _, i := range c.Intervals {
 			b = codec.AppendBytes(codec.AppendBytes(b, i.From), i.To)
 		}
+		if c.Exists != nil {
+			b = codec.AppendBool(b, *c.Exists)
+		}
 	}
+	b = append(b, q.Sum...)
 	return xxhash.Sum64(b)
 }
 

@@ -20,7 +20,7 @@ const (
 	// termBytesMax is where an entry clips a term. A query must read the documents of those that are this long.
 	termBytesMax = 256
 	// termNone stands for a field that has no term. A document whose first field has none has no entry.
-	termNone selector.Term = "\x02"
+	termNone = selector.None
 	// termAny stands for terms that are too many to list, or unknown. Every query must read the document.
 	termAny selector.Term = "\xfe"
 )

@@ -32,7 +32,7 @@ const (
 	documentWork = 64
 	// lookWork is how much is done between two looks at the clock.
 	lookWork = 1024
-	// groupBytes is about what a group takes beside its value.
+	// groupBytes is about what a group takes in an answer, beside its value.
 	groupBytes = 32
 )
 
@@ -47,7 +47,7 @@ type page struct {
 	now    *kv.Moment
 	cursor cursor // as far as the page has come
 	answer Answer
-	groups map[selector.Term]*int64
+	groups map[selector.Term]*Total
 	// footprint is left empty by a scan.
 	footprint footprint
 
@@ -59,7 +59,7 @@ type page struct {
 func (s *Set) newPage(ctx context.Context, pace *pace, q *Query, now *kv.Moment, from cursor) *page {
 	from.last, from.shifted = slices.Clone(from.last), slices.Clone(from.shifted)
 	return &page{
-		ctx: ctx, set: s, q: q, now: now, cursor: from, groups: map[selector.Term]*int64{},
+		ctx: ctx, set: s, q: q, now: now, cursor: from, groups: map[selector.Term]*Total{},
 		began: time.Now(), pace: pace,
 	}
 }
@@ -118,8 +118,8 @@ func (p *page) matches(doc *document.Document) bool {
 func (p *page) addItem(key string, doc *document.Document) {
 	item := kv.Item{Key: key}
 	switch {
-	case p.q.Count:
-		p.answer.Count++
+	case p.q.counts():
+		p.answer.add(p.q.summandOf(doc))
 		return
 	case p.q.Fields == nil:
 		item = p.now.Item(key, doc)
@@ -129,15 +129,18 @@ func (p *page) addItem(key string, doc *document.Document) {
 	p.answer.Items, p.bytes = append(p.answer.Items, item), p.bytes+item.Memory()
 }
 
-// groupsOf returns the terms that a document now has in the field that the query groups by, if they meet the condition on it.
-func (q *Query) groupsOf(doc *document.Document) []selector.Term {
-	condition := q.Where.At(q.Group)
-	return slices.DeleteFunc(selector.Terms(doc.Field(q.Group)), func(t selector.Term) bool { return condition != nil && !condition.Admits(t) })
+func (q *Query) groupsOf(doc *document.Document) []selector.Term { return q.admitted(doc, q.Group) }
+
+// admitted returns the terms that a document now has in a field, if they meet the query's condition on it.
+func (q *Query) admitted(doc *document.Document, path string) []selector.Term {
+	condition := q.Where.At(path)
+	return slices.DeleteFunc(selector.Terms(doc.Field(path)), func(t selector.Term) bool { return condition != nil && !condition.Admits(t) })
 }
 
-func (p *page) addToGroups(terms []selector.Term) {
+func (p *page) addToGroups(terms []selector.Term, doc *document.Document) {
+	summand := p.q.summandOf(doc)
 	for _, t := range terms {
-		*p.group(t)++
+		p.group(t).add(summand)
 	}
 }
 
@@ -148,19 +151,19 @@ func (p *page) addScanned(key string, doc *document.Document) {
 	case p.q.Group == "":
 		p.addItem(key, doc)
 	default:
-		p.addToGroups(p.q.groupsOf(doc))
+		p.addToGroups(p.q.groupsOf(doc), doc)
 	}
 }
 
-// group returns the count of a term's group. An element, and a field with no term, are in none, and get a count that is thrown away.
-func (p *page) group(t selector.Term) *int64 {
-	count := p.groups[t]
-	if count == nil {
-		if count = new(int64); t.IsValue() {
-			p.groups[t], p.bytes = count, p.bytes+groupBytes+len(t)
+// group returns the total of a term's group. An element, and a field with no term, are in none, and get a total that is thrown away.
+func (p *page) group(t selector.Term) *Total {
+	total := p.groups[t]
+	if total == nil {
+		if total = new(Total); t.IsValue() {
+			p.groups[t], p.bytes = total, p.bytes+groupBytes+len(t)
 		}
 	}
-	return count
+	return total
 }
 
 // scan fills the page from the documents of a range.
@@ -207,6 +210,6 @@ func (p *page) finish(position uint64, err error) (Answer, engine.Session, error
 	if err != nil {
 		return Answer{}, engine.Session{}, err
 	}
-	p.answer.Memory = p.bytes
+	p.answer.Memory = p.bytes + len(p.groups)*totalBytes
 	return p.answer, session, nil
 }

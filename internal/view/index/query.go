@@ -37,20 +37,21 @@ type Query struct {
 	NoContexts bool
 	Count      bool
 	Group      string // a path, by whose values to count
+	Sum        string // a path, whose numbers to add up beside each count
 	// Scan allows a query that no index is ready for to read every document.
 	Scan bool
 	// Index, unless it is empty, names the only one that may be used.
 	Index string
 }
 
-func (q *Query) counts() bool { return q.Count || q.Group != "" }
+func (q *Query) counts() bool { return q.Count || q.Group != "" || q.Sum != "" }
 
 func (q *Query) wantsContexts() bool { return !q.counts() && !q.NoContexts && q.Fields == nil }
 
-// An Answer is one page of a query's. The counts of its pages add up.
+// An Answer is one page of a query's. The totals of its pages add up.
 type Answer struct {
 	Items  []kv.Item
-	Count  int64
+	Total          // of a count that has no groups
 	Groups []Group // in the order of their values
 	Next   []byte  // nil at the end
 	Index  string  // empty if a scan gave the answer
@@ -60,7 +61,7 @@ type Answer struct {
 // A Group counts the documents that have one value.
 type Group struct {
 	Value selector.Term
-	Count int64
+	Total
 }
 
 // A BuildingError says that the index which a query needs is not complete at this member.
@@ -122,7 +123,7 @@ func (s *Set) plan(ctx context.Context, pace *pace, q *Query, after *cursor) ([]
 	case q.Index != "" && named(indexes, q.Index) == nil:
 		return nil, fmt.Errorf("%w: there is no index %.100q", selector.ErrBad, q.Index)
 	case q.Index != "":
-		return nil, fmt.Errorf("%w: the index %s serves only a query that is within its prefix, and names its first field", selector.ErrBad, q.Index)
+		return nil, fmt.Errorf("%w: the index %s serves only a query that is within its prefix, and names its first field with a condition that a missing field cannot meet", selector.ErrBad, q.Index)
 	}
 	return nil, suggest(q, indexes)
 }

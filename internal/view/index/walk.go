@@ -37,7 +37,7 @@ type walker struct {
 	terms    tuple
 	possible bool   // the terms may meet the conditions
 	certain  bool   // they do, and the document need not be read to count it
-	count    *int64 // that it adds to, once that has been looked up
+	total    *Total // that it adds to, once that has been looked up
 }
 
 // walk fills a page, and ends the query's use of the index.
@@ -188,7 +188,9 @@ func (w *walker) visit(entry, state []byte) error {
 	}
 	first, err := w.isLeast(key, &w.terms, state, mayAdmit)
 	wanted := first
-	if !first && err == nil {
+	if !first && err == nil && w.sum >= 0 {
+		return w.retract(key, state)
+	} else if !first && err == nil {
 		wanted, err = w.mayBeShiftedTo(key, state)
 	}
 	switch {
@@ -206,29 +208,41 @@ func (w *walker) visit(entry, state []byte) error {
 			return err
 		}
 	}
-	if w.count == nil && w.group >= 0 {
-		w.count = pg.group(w.terms[w.group])
-	} else if w.count == nil {
-		w.count = &pg.answer.Count
-	}
-	*w.count++
+	w.totalInHand().add(w.summandIn(&w.terms))
 	return nil
 }
 
 func (w *walker) parseTerms(entry []byte) error {
-	q, rest := w.page.q, entry[1:]
-	w.possible, w.certain, w.count = true, q.counts() && w.covers && (q.Group == "" || w.group >= 0), nil
+	rest := entry[1:]
+	w.possible = true
 	for i, c := range w.conditions {
 		escaped, after, ended := bytes.Cut(rest, []byte{termEnd})
 		if !ended || len(escaped) == 0 {
 			return errBadEntry
 		}
-		w.terms[i], rest = unescape(escaped), after
+		if rest = after; !bytes.HasPrefix(w.stem, entry[:len(entry)-len(rest)]) { // a sum's entries mostly differ in their last term alone
+			if w.terms[i] = unescape(escaped); i == w.group {
+				w.total = nil
+			}
+		}
 		w.possible = w.possible && mayAdmit(c, w.terms[i])
-		w.certain = w.certain && (c == nil && i != w.group || !inexact(w.terms[i]))
 	}
+	w.certain = w.settles(&w.terms)
 	w.stem = append(w.stem[:0], entry[:len(entry)-len(rest)]...)
 	return nil
+}
+
+// settles reports whether an entry that may meet the conditions can be counted without its document.
+func (w *walker) settles(terms *tuple) bool {
+	for i, c := range w.conditions {
+		switch t := terms[i]; {
+		case inexact(t) && (c != nil || i == w.group || i == w.sum):
+			return false
+		case t == termNone && c != nil && c.Exists != nil:
+			return false
+		}
+	}
+	return w.page.q.counts() && w.needsNoDocuments(w.page.q)
 }
 
 // stateOf returns the state, at the page's version, of a document's entry that differs from another in one field's term.

@@ -1,7 +1,8 @@
 // Package selector says which documents a query's "where" chooses. It does no I/O.
 //
 // Each field of a document comes to a set of terms: one for every value, even in a conflict, and one for every element
-// of an array or a set. Each condition comes to a set of intervals of terms, and matches if any term lies in any of them.
+// of an array or a set. A field with none of those has the term None. Each condition comes to a set of intervals of terms,
+// and matches if any term lies in any of them.
 // Terms sort as their values do, so an index keeps the same terms, and walks the same intervals.
 package selector
 
@@ -42,6 +43,18 @@ func (i Interval) IsPoint() bool { return i == point(i.From) }
 type Condition struct {
 	Path      string
 	Intervals []Interval // in order, apart and not empty; with none, nothing matches
+	// Exists is the operand of $exists, or nil. No term shows it, since a missing field and an empty array both have None.
+	Exists *bool
+}
+
+// meets reports whether a field meets c.
+func (c *Condition) meets(f document.Field) bool {
+	if terms := Terms(f); len(terms) > 0 {
+		return slices.ContainsFunc(terms, c.Admits)
+	}
+	// A null, which only an array or a counter with no known total can hold, is no value.
+	exists := f.Object || slices.ContainsFunc(f.Values, func(value []byte) bool { return value[0] != 'n' })
+	return c.Admits(None) && (c.Exists == nil || *c.Exists == exists)
 }
 
 // IsPoints reports whether c lists the terms that it admits, as an equality does.
@@ -69,7 +82,7 @@ func (s Selector) At(path string) *Condition {
 // Matches reports whether s chooses a document.
 func (s Selector) Matches(d *document.Document) bool {
 	for i := range s {
-		if !slices.ContainsFunc(Terms(d.Field(s[i].Path)), s[i].Admits) {
+		if !s[i].meets(d.Field(s[i].Path)) {
 			return false
 		}
 	}
@@ -100,49 +113,59 @@ func Parse(where []byte) (s Selector, _ error) {
 		} else if err := CheckPath(path); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBad, err)
 		}
-		intervals, err := parseCondition(wanted)
+		c, err := parseCondition(path, wanted)
 		if errors.Is(err, errLongValue) {
 			return nil, fmt.Errorf("%w: at %q, %w", ErrTooLarge, path, err)
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: at %q, %w", ErrBad, path, err)
 		}
-		s = append(s, Condition{path, intervals})
+		s = append(s, c)
 	}
 	slices.SortFunc(s, func(a, b Condition) int { return strings.Compare(a.Path, b.Path) })
 	return s, nil
 }
 
-const operators = "$lt, $lte, $gt, $gte, $in, $prefix and $contains"
+const operators = "$lt, $lte, $gt, $gte, $ne, $in, $prefix, $exists and $contains"
 
 var errLongValue = fmt.Errorf("a value may have at most %d bytes; find a longer one by its $prefix", ValueBytesMax)
 
 // parseCondition returns the terms that meet all of a condition's operators, so one value must meet them all.
-func parseCondition(wanted []byte) ([]Interval, error) {
+func parseCondition(path string, wanted []byte) (Condition, error) {
 	if wanted[0] != '{' {
 		term, err := parseValue(wanted)
-		return []Interval{point(term)}, err
+		return Condition{Path: path, Intervals: []Interval{point(term)}}, err
 	}
-	all := []Interval{{"", "\xff"}}
+	c := Condition{Path: path, Intervals: []Interval{everyTerm}}
 	var used []string
 	for operator, operand := range document.Members(wanted) {
 		intervals, err := parseOperator(operator, operand)
 		if err != nil {
-			return nil, err
+			return c, err
+		} else if operator == "$exists" {
+			c.Exists = new(string(operand) == "true")
 		}
-		all, used = intersect(all, intervals), append(used, operator)
+		c.Intervals, used = intersect(c.Intervals, intervals), append(used, operator)
 	}
 	if len(used) == 0 {
-		return nil, errors.New("the object needs one of the operators " + operators)
+		return c, errors.New("the object needs one of the operators " + operators)
 	} else if len(used) > 1 && slices.Contains(used, "$contains") {
-		return nil, errors.New("$contains must be alone in its object")
+		return c, errors.New("$contains must be alone in its object")
 	}
-	return all, nil
+	return c, nil
 }
 
 func parseOperator(operator string, operand []byte) ([]Interval, error) {
 	switch operator {
 	case "$in":
 		return parseChoices(operand)
+	case "$exists":
+		return parseExists(operand)
+	case "$ne":
+		if operand[0] == 'n' {
+			return nil, errors.New(`a document holds no null; ask for {"$exists": true}`)
+		}
+		term, err := parseValue(operand)
+		return []Interval{{everyTerm.From, term}, {point(term).To, everyTerm.To}}, err
 	case "$lt", "$lte", "$gt", "$gte", "$prefix", "$contains":
 		term, err := parseValue(operand)
 		if err != nil {
@@ -177,6 +200,16 @@ func compare(operator string, t Term) (Interval, error) {
 		return Interval{point(t).To, sameType.To}, nil
 	}
 	return Interval{t, sameType.To}, nil
+}
+
+func parseExists(operand []byte) ([]Interval, error) {
+	switch string(operand) {
+	case "true":
+		return []Interval{everyTerm}, nil
+	case "false":
+		return []Interval{point(None)}, nil
+	}
+	return nil, errors.New("$exists takes true or false")
 }
 
 func parseChoices(list []byte) (points []Interval, _ error) {

@@ -29,7 +29,12 @@ const (
 	typeBits, typeStep = 0xf0, 0x10
 )
 
-// Terms returns all by which a field matches, in order and with none twice.
+// None stands for a field that has no term: it is missing, or is an array or a set with no string, number or boolean in it.
+const None Term = "\x02"
+
+var everyTerm = Interval{None, Term([]byte{kindString + kindElement + typeStep})}
+
+// Terms returns all by which a field matches, in order and with none twice. It leaves out None.
 func Terms(f document.Field) (terms []Term) {
 	var room [64]byte
 	add := func(term []byte, kind byte) {

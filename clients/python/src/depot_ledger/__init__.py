@@ -7,7 +7,7 @@ from .errors import DepotError, OutcomeUnknown, SessionLost
 from .files import File, FileItem
 from .history import Coverage, Difference, Gap, HistoryPage, PastChange
 from .patch import inc, maximum, minimum
-from .queries import Group, Index
+from .queries import Group, Index, Total
 from .records import Change, Changes, Conflict, Document, Event, FieldValue, Item, Op, Records, Sibling, Upload, Written
 from .resolve import Decision, ResolvePage, Side
 from .seals import Seal
@@ -17,7 +17,7 @@ __all__ = [
     "Change", "Changes", "Client", "Conflict", "Coverage", "DepotError", "Difference", "Document", "Event",
     "FieldValue", "Gap", "Group", "HistoryPage", "Index", "Item", "Op", "OutcomeUnknown", "PastChange", "Records",
     "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
-    "File", "FileItem", "FileReader", "Seal", "Upload",
+    "File", "FileItem", "FileReader", "Seal", "Total", "Upload",
     "Decision", "ResolvePage", "Side", "LeftField", "UndoOp", "UndoPage",
     "Erased", "Erasure", "ErasureFinding", "ErasureSite",
 ]

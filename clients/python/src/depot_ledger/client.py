@@ -15,7 +15,7 @@ from .errors import DepotError, OutcomeUnknown
 from .files import FileCalls
 from .history import HistoryCalls
 from .patch import clone, diff, sets, touches
-from .queries import Group, Index, add_groups, named_path, parse_index, path_list
+from .queries import Group, Index, Total, add_groups, add_totals, checked_path, named_path, parse_index, path_list
 from .records import Changes, Document, Event, Item, Json, Op, Records, Written
 from .resolve import ResolveCalls
 from .seals import SealCalls
@@ -163,9 +163,16 @@ class Client(EraseCalls, FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoC
 
     def groups(self, prefix: str = "", where: Json | None = None, *, by: str, scan: bool = False, index: str = "") -> list[Group]:
         """Counts those documents by their booleans, numbers and strings at a path. A conflict counts under each value."""
-        if not by:
-            raise DepotError("bad_request", "groups need a path, such as /status")
-        return add_groups(self._parts(prefix=prefix, where=where, scan=scan, index=index, group=by))
+        return add_groups(self._parts(prefix=prefix, where=where, scan=scan, index=index, group=checked_path("by", by)))
+
+    def sum(self, prefix: str = "", where: Json | None = None, *, of: str, scan: bool = False, index: str = "") -> Total:
+        """Adds up those documents' numbers at a path. It is quick if one index has that field and those of ``where``."""
+        return add_totals(self._parts(prefix=prefix, where=where, scan=scan, index=index, sum=checked_path("of", of)))[0]
+
+    def sums(self, prefix: str = "", where: Json | None = None, *, of: str, by: str, scan: bool = False, index: str = "") -> list[Total]:
+        """Does as :meth:`sum` for each of the :meth:`groups`."""
+        parts = self._parts(prefix=prefix, where=where, scan=scan, index=index, sum=checked_path("of", of), group=checked_path("by", by))
+        return add_totals(group for part in parts for group in part["groups"])
 
     def create_index(self, name: str, fields: Iterable[str], *, prefix: str = "") -> Index:
         """Declares an index, which every replica then builds. It needs admin rights, and may be repeated."""

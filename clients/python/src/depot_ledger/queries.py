@@ -1,10 +1,11 @@
-"""Indexes, and the groups that a query counts."""
+"""Indexes, and the groups and totals that a query counts."""
 
 from __future__ import annotations
 
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, fields
+from decimal import Context, Decimal
 from re import fullmatch
 
 from .errors import DepotError
@@ -35,6 +36,20 @@ class Group:
     count: int
 
 
+@dataclass(frozen=True)
+class Total:
+    """What the numbers in one field of some documents add up to."""
+
+    value: bool | int | float | str | None  # of their group, if they are in one
+    count: int  # of the documents, skipped or not
+    sum: Decimal  # exact
+    skipped: int  # whose field is missing, is in conflict, or is no number of at most 38 digits
+
+
+# A sum has at most 38 digits on each side of its point, and a few more for the number of its documents.
+_EXACT = Context(prec=100)
+
+
 def parse_index(data: Json) -> Index:
     return Index(*(data[field.name] for field in fields(Index)))
 
@@ -58,4 +73,27 @@ def add_groups(parts: Iterable[Json]) -> list[Group]:
     for part in parts:
         counts.update({dumps(group["value"]): group["count"] for group in part["groups"]})
     groups = map(Group, loads("[" + ",".join(counts) + "]"), counts.values())
-    return sorted(groups, key=lambda g: (not isinstance(g.value, bool), isinstance(g.value, str), g.value))
+    return sorted(groups, key=_order)
+
+
+def add_totals(parts: Iterable[Json]) -> list[Total]:
+    """Adds up the groups of an answer's parts, or the parts themselves if they have no groups."""
+    totals: dict[str, Total] = {}
+    for part in parts:
+        name, amount = dumps(part.get("value")), Decimal(dumps(part["sum"]))
+        total = Total(part.get("value"), part["count"], amount, part["skipped"])
+        if old := totals.get(name):
+            total = Total(old.value, old.count + total.count, _EXACT.add(old.sum, amount), old.skipped + total.skipped)
+        totals[name] = total
+    return sorted(totals.values(), key=_order)
+
+
+def _order(group: Group | Total) -> tuple[bool, bool, object]:
+    return not isinstance(group.value, bool), isinstance(group.value, str), group.value
+
+
+def checked_path(name: str, path: str) -> str:
+    """Refuses an empty path, which would ask for something else."""
+    if not path:
+        raise DepotError("bad_request", f"{name} needs a path, such as /status")
+    return path

@@ -3,6 +3,7 @@ package indextest
 import (
 	"fmt"
 	"maps"
+	"math/big"
 	"reflect"
 
 	"depotledger.example/depot/internal/document"
@@ -52,25 +53,62 @@ func TallyOf(pages []index.Answer) Tally {
 	return tally
 }
 
+// sums has, by the labels of a Tally, each sum and how many documents it has skipped.
+type sums map[string][2]*big.Rat
+
+func (s sums) add(label string, number *big.Rat, skipped int64) {
+	if s[label][0] == nil {
+		s[label] = [2]*big.Rat{new(big.Rat), new(big.Rat)}
+	}
+	s[label][0].Add(s[label][0], number)
+	s[label][1].Add(s[label][1], big.NewRat(skipped, 1))
+}
+
+func sumsOf(pages []index.Answer) sums {
+	all := sums{}
+	add := func(label string, t index.Total) { all.add(label, fraction(Decode(t.Sum.Append(nil))), t.Skipped) }
+	for _, page := range pages {
+		for _, g := range page.Groups {
+			add(Label(Decode(g.Value.JSON())), g.Total)
+		}
+		if page.Count > 0 || page.Skipped > 0 {
+			add("count", page.Total)
+		}
+	}
+	return all
+}
+
 // Check compares an answer with a filter of the documents that a scan of the query's prefix has given.
 func (c Case) Check(pages []index.Answer, scanned []kv.Item) error {
 	want, where := Tally{}, Decode([]byte(c.Where)).(map[string]any)
 	views := map[string]document.View{}
+	wantSums := sums{}
+	count := func(label string, v document.View) {
+		if want[label]++; c.Query.Sum == "" {
+			return
+		} else if number := Summand(v, where, c.Query.Sum); number != nil {
+			wantSums.add(label, number, 0)
+		} else {
+			wantSums.add(label, new(big.Rat), 1)
+		}
+	}
 	for _, item := range scanned {
 		switch views[item.Key] = item.Document; {
 		case !Matches(item.Document, where):
 		case c.Query.Group != "":
 			for _, label := range Groups(item.Document, where, c.Query.Group) {
-				want[label]++
+				count(label, item.Document)
 			}
-		case c.Query.Count:
-			want["count"]++
+		case c.Query.Count || c.Query.Sum != "":
+			count("count", item.Document)
 		default:
 			want[item.Key]++
 		}
 	}
 	if got := TallyOf(pages); !maps.Equal(got, want) {
 		return fmt.Errorf("the query %+v, by the index %q, gives\n%#v, and a scan gives\n%#v", c, pages[0].Index, got, want)
+	} else if got := sumsOf(pages); c.Query.Sum != "" && fmt.Sprint(got) != fmt.Sprint(wantSums) {
+		return fmt.Errorf("the query %+v, by the index %q, sums to\n%v, and a scan to\n%v", c, pages[0].Index, got, wantSums)
 	}
 	for _, page := range pages {
 		for _, item := range page.Items {

@@ -67,7 +67,8 @@ func condition(r *rand.Rand) string {
 		choices += "," + scalar(r)
 	}
 	return pick(r, scalar(r), "{"+above+"}", "{"+below+"}", "{"+above+","+below+"}", `{"$in":[`+choices+`]}`, `{"$in":[`+choices+`]}`, `{"$in":[`+choices+`],`+above+"}",
-		`{"$prefix":`+pick(r, texts...)+"}", `{"$contains":`+pick(r, scalar(r), `"x"`)+"}")
+		`{"$prefix":`+pick(r, texts...)+"}", `{"$contains":`+pick(r, scalar(r), `"x"`)+"}",
+		`{"$ne":`+scalar(r)+pick(r, "", "", ","+above, `,"$exists":true`)+"}", `{"$exists":`+pick(r, "true", "false")+"}")
 }
 
 // Draw returns a query, which may need a scan.
@@ -82,5 +83,8 @@ func Draw(r *rand.Rand) Case {
 	}
 	q := index.Query{Prefix: pick(r, "", "part/", "part/", "part/1"), Limit: pick(r, 1, 2, 100), Reverse: r.IntN(3) == 0, Scan: true}
 	q.Count, q.Group = r.IntN(3) == 0, pick(r, "", "", pick(r, paths...))
+	if q.Count || q.Group != "" {
+		q.Sum = pick(r, "", pick(r, paths...), pick(r, "/a", "/b"))
+	}
 	return Case{Query: q, Where: "{" + strings.Join(members, ",") + "}"}
 }

@@ -82,7 +82,7 @@ func fraction(number any) *big.Rat {
 	return r
 }
 
-// Meets reports whether one value meets a condition. A nil condition is met by any string, number or boolean.
+// Meets reports whether one value meets a condition. A nil value stands for a missing field. A nil condition is met by any string, number or boolean.
 func Meets(value, condition any) bool {
 	operators, isObject := condition.(map[string]any)
 	if condition == nil {
@@ -102,6 +102,10 @@ func Meets(value, condition any) bool {
 func meetsOperator(value any, operator string, operand any) bool {
 	order, comparable := Compare(value, operand)
 	switch operator {
+	case "$ne":
+		return !comparable || order != 0
+	case "$exists":
+		return operand == (value != nil)
 	case "$in":
 		return slices.ContainsFunc(operand.([]any), func(choice any) bool { return Meets(value, choice) })
 	case "$prefix":
@@ -119,11 +123,47 @@ func meetsOperator(value any, operator string, operand any) bool {
 // Matches reports whether a document meets every condition of a decoded "where".
 func Matches(v document.View, where map[string]any) bool {
 	for path, condition := range where {
-		if v.JSON == nil || !slices.ContainsFunc(Values(v, path), func(value any) bool { return Meets(value, condition) }) {
+		if v.JSON == nil || len(meeting(v, path, condition)) == 0 {
 			return false
 		}
 	}
 	return v.JSON != nil
+}
+
+// meeting returns the values at a path that meet a condition, or all if that is nil. A missing field has the one value nil.
+func meeting(v document.View, path string, condition any) []any {
+	values := slices.DeleteFunc(Values(v, path), func(value any) bool { return value == nil })
+	if solid := slices.DeleteFunc(slices.Clone(values), isHollow); len(solid) > 0 {
+		values = solid
+	} else if len(values) == 0 {
+		values = []any{nil}
+	}
+	return slices.DeleteFunc(values, func(value any) bool { return condition != nil && !Meets(value, condition) })
+}
+
+// isHollow reports whether a value is an empty object, or an array with no string, number or boolean. In a conflict the others hide it.
+func isHollow(value any) bool {
+	switch value := value.(type) {
+	case map[string]any:
+		return len(value) == 0
+	case []any:
+		return !slices.ContainsFunc(value, func(element any) bool { return rank(element) >= 0 })
+	}
+	return false
+}
+
+// Summand returns what a matching document adds to a sum, or nil if it is skipped.
+func Summand(v document.View, where map[string]any, path string) *big.Rat {
+	values := meeting(v, path, where[path])
+	if len(values) == 0 || slices.ContainsFunc(values, func(value any) bool { return rank(value) != 1 || Label(value) != Label(values[0]) }) {
+		return nil
+	}
+	number := fraction(values[0])
+	places, _ := number.FloatPrec()
+	if digits := strings.Replace(strings.TrimLeft(number.FloatString(places), "-0"), ".", "", 1); len(digits) > 38 {
+		return nil
+	}
+	return number
 }
 
 // Groups returns the Label of each group that a matching document counts in.
