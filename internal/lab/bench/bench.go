@@ -56,6 +56,7 @@ type Setting struct {
 
 	Steal      float64       `group:"Members" help:"Take this share of the last member's core during the timed load, as a crowded host does."`
 	StealBurst time.Duration `default:"20ms" group:"Members" help:"How long the host keeps that core at a time."`
+	StealSpell time.Duration `group:"Members" help:"Take it only in spells of this length, with twice as long between."`
 
 	Dir string `type:"existingdir" help:"Where to make the members' folders (default: the temporary folder)."`
 	// Keep leaves the evidence to look at, which otherwise goes even if the run fails. It is off since that takes disk. Turn it on to study a run.

@@ -80,5 +80,12 @@ func (r *rig) steal(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.To-p.From)
 	defer cancel()
-	return process.Steal(ctx, m.Cores[0], r.Steal, r.StealBurst)
+	for spell := cmp.Or(r.StealSpell, p.To-p.From); ctx.Err() == nil; _ = load.Sleep(ctx, 2*spell) {
+		inSpell, cancel := context.WithTimeout(ctx, spell)
+		err := process.Steal(inSpell, m.Cores[0], r.Steal, r.StealBurst)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
