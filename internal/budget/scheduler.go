@@ -13,8 +13,8 @@ type class int
 const (
 	calls class = iota // the start of each client's call, which is all of a crew's
 	peers              // links that have more edits waiting
-	tasks              // background work, such as a flush
-	views              // the upkeep of indexes, which has turns only while no link waits for one
+	tasks              // background work that somebody waits for, such as a repair
+	spare              // background work that can wait, which has its turns in lulls
 	long               // calls that have had a slice already, such as scans and large batches
 )
 
@@ -32,7 +32,7 @@ const (
 )
 
 // quanta are how long each class may go on in one round. Peers have most, since a member that falls behind shows old records to all.
-var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, tasks: liveSlice, views: liveSlice, long: liveSlice}
+var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, tasks: liveSlice, long: liveSlice}
 
 // A Scheduler shares the cores among work that should have all the time that is spare, but must not make a crew wait.
 //
@@ -46,12 +46,14 @@ var quanta = [...]time.Duration{calls: liveSlice, peers: 2 * liveSlice, tasks: l
 type Scheduler struct {
 	poll     func()       // returns once Go has looked at the sockets
 	longWork atomic.Int64 // nanoseconds so far
+	frames   atomic.Int64 // of edits, that links have brought so far
 	// longSlice is a liveSlice for each core, up to a Slice. A crew needs only the first core that comes free, and each turn idles one for a moment.
 	longSlice time.Duration
 	gathers   bool // answers, on one core; on more that leaves cores idle
 
 	mu      sync.Mutex
 	queues  [len(quanta)]FairQueue[chan struct{}]
+	lulls   lulls // stands for the queue of the spare class
 	drain   drain // of the queue of calls
 	answers gathering
 	running bool
@@ -116,9 +118,6 @@ func (s *Scheduler) Copy() Pace {
 // Link returns the pace of a link's reader.
 func (s *Scheduler) Link() Pace { return Pace{s: s, class: peers, resumed: time.Now()} }
 
-// View returns the pace of an index's upkeep. A member whose core is too slow for both shows edits in time, and lets its indexes lag.
-func (s *Scheduler) View() Pace { return Pace{s: s, class: views, resumed: time.Now()} }
-
 func (s *Scheduler) wait(c class, client string) {
 	if s == nil {
 		return
@@ -165,16 +164,28 @@ func (s *Scheduler) run() {
 		s.sendAnswers(c)
 		if c == peers && unqueued > smallTime { // or a storm of connections would leave no time for edits
 			s.serve(c, unqueued)
+		} else if c == spare {
+			s.resume(c)
+			runtime.Gosched()
 		} else if c != calls {
 			s.serve(c, quanta[c])
 		}
-		if time.Since(polled) >= liveSlice {
+		if time.Since(polled) >= liveSlice || s.awaitsLull() {
 			began := time.Now()
-			s.poll()
-			runtime.Gosched() // for all that the sockets have woken
+			s.look()
 			polled, unqueued = time.Now(), time.Since(began)
 		}
 	}
+}
+
+// look reads the sockets, and notes whether that has brought any edits.
+func (s *Scheduler) look() {
+	before := s.frames.Load()
+	s.poll()
+	runtime.Gosched() // for all that the sockets have woken
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lulls.quiet = s.frames.Load() == before
 }
 
 func (s *Scheduler) serve(c class, quantum time.Duration) {
@@ -202,6 +213,10 @@ func (s *Scheduler) resume(c class) bool {
 
 // giveTurn is resume with mu held.
 func (s *Scheduler) giveTurn(c class) bool {
+	if c == spare {
+		s.lulls.resume()
+		return true
+	}
 	turn, any := s.queues[c].Pop()
 	if any {
 		close(turn)
@@ -220,12 +235,14 @@ func (s *Scheduler) nextClass(now time.Time) (_ class, any bool) {
 	s.startSparse(now)
 	rest := min(s.restedAt.Sub(now), s.smallAt.Add(smallTime).Sub(now))
 	for range long {
-		if s.last = s.last%long + 1; s.queues[s.last].Len() > 0 && (s.last != long || rest <= 0) && (s.last != views || s.queues[peers].Len() == 0) {
+		s.last = s.last%long + 1
+		due := s.queues[s.last].Len() > 0 && (s.last != long || rest <= 0)
+		if due || s.last == spare && s.lulls.due(now, s.queues[peers].Len() > 0) {
 			return s.last, true
 		}
 	}
 	switch {
-	case s.queues[calls].Len() > 0:
+	case s.queues[calls].Len() > 0 || len(s.lulls.waiting) > 0:
 		return calls, true
 	case s.queues[long].Len() == 0:
 	case s.alarm == nil:

@@ -152,9 +152,10 @@ func TestAnIndexHasNoTurnWhileALinkWaitsForOne(t *testing.T) {
 	s := new(Scheduler)
 	for range 3 {
 		s.queues[peers].Push("", make(chan struct{}))
-		s.queues[views].Push("", make(chan struct{}))
+		s.lulls.add(deferred{make(chan struct{}), time.Now().Add(time.Hour)})
 	}
-	for _, want := range []class{peers, peers, peers, views, views, views} {
+	for _, want := range []class{peers, peers, peers, spare, spare, spare} {
+		s.lulls.quiet = true
 		if got, _ := s.nextClass(time.Now()); got != want || !s.resume(got) {
 			t.Fatalf("class %d had the turn, want %d", got, want)
 		}

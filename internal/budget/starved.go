@@ -20,8 +20,12 @@ type lateness struct {
 	until time.Time // most count as late
 }
 
-// Delivered is told of other members' edits as they are applied, and when the oldest was made. b may be nil.
+// Delivered is told of each frame of other members' edits: how many it let the member apply, and when the oldest was made.
+// b may be nil.
 func (b *Budget) Delivered(edits int, made time.Time) {
+	if s := b.Scheduler(); s != nil {
+		s.frames.Add(1)
+	}
 	if b == nil || edits == 0 {
 		return
 	}

@@ -17,6 +17,8 @@ const Slice = time.Millisecond
 type Task struct {
 	Budget   *Budget
 	Priority Priority
+	// Need, if not nil, returns the share of a core that the task must have just now, however many edits wait.
+	Need func() float64
 
 	// When the slice began, by the clock and by the process's use of the processor. Both leave out its Waits.
 	resumed time.Time
@@ -54,13 +56,24 @@ func (t *Task) Due() bool {
 	return time.Since(t.resumed) >= Slice
 }
 
-// Rest waits for d, or until ctx ends, and then begins the next slice.
+// Rest waits for d, or until ctx ends, and then begins the next slice. On a shared core, all but a repair then waits for a lull.
 func (t *Task) Rest(ctx context.Context, d time.Duration) {
 	s := t.Budget.Scheduler()
 	if !t.Budget.Shared() {
 		s = nil
 	}
+	least := 0.0
+	if t.Need != nil {
+		least = t.Need()
+	}
 	switch {
+	case s != nil && t.Priority != Repair && patience(least) > d:
+		if d > 0 {
+			signal.Sleep(ctx, d)
+		}
+		if ctx.Err() == nil {
+			t.Budget.AwaitLull(max(d, 0), least)
+		}
 	case d > 0:
 		signal.Sleep(ctx, d)
 		s.queue(tasks)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
@@ -342,7 +343,8 @@ func (t *Tree) compactPartitions(ctx context.Context, from, to []byte) error {
 func (c *compactor) compact(ctx context.Context, j job, partitionBytes int64) error {
 	p, first := j.partition, j.first
 	out := &output{tree: c.tree, ctx: ctx, style: l0Style, rest: c.compactionRest(p.tables[first:], j.lasts)}
-	out.words, out.task.Budget, out.ifRoom = &c.words[j.worker], c.tree.opts.Budget, true
+	out.words, out.ifRoom = &c.words[j.worker], true
+	out.task = budget.Task{Budget: c.tree.opts.Budget, Priority: budget.Compaction, Need: c.need}
 	if out.foldUnder(j.metadata); j.rewriter != nil {
 		out.operatorsOf = j.rewriter(j.metadata)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"depotledger.example/depot/internal/budget"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/sstable"
 )
@@ -66,7 +67,8 @@ func (t *Tree) flushOldest() (flushed bool, err error) {
 		out.group = disk.NewGroup(t.opts.FS)
 		defer out.group.Abandon()
 	}
-	out.task.Budget, out.bytesMax = t.opts.Budget, t.opts.diskShare() // so that a partition has places to be split
+	out.task = budget.Task{Budget: t.opts.Budget, Priority: budget.Compaction, Need: t.flushNeed}
+	out.bytesMax = t.opts.diskShare() // so that a partition has places to be split
 	out.foldUnder(oldest.metadata)
 	out.seqNum = t.opts.seqNum(oldest.metadata)
 	err = t.writeMemtable(oldest, v, known, out)

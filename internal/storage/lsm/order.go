@@ -107,7 +107,7 @@ func (m *memtable) sortRun(mu *sync.RWMutex) bool {
 // sortInSpareTime sorts the active memtable's keys while they are still in the processor's cache, if there is time.
 // What it has not come to, a walk or the flush sorts.
 func (t *Tree) sortInSpareTime() {
-	task := budget.Task{Budget: t.opts.Budget}
+	task := budget.Task{Budget: t.opts.Budget, Priority: budget.Compaction}
 	for t.ctx.Err() == nil {
 		t.mu.RLock()
 		active := t.active

@@ -97,9 +97,23 @@ func (t *Tree) flushRest(m *memtable) func(taken int) time.Duration {
 // have room, and takes more of the core as that runs out. So a surge costs no flush at first, and a member that stays
 // starved settles at the share that its flushes need, without a stall. It needs mu.
 func (t *Tree) restForRoom() time.Duration {
+	return time.Duration(float64(budget.Slice) * (1/t.shareForRoom() - 1))
+}
+
+// shareForRoom is the share of a core that goes with restForRoom. It needs mu.
+func (t *Tree) shareForRoom() float64 {
 	held := float64(t.memtablesBytes()) / float64(t.opts.MemtableBytes)
-	share := min((held-waitingMemtables)/(stallMemtables-waitingMemtables), 1)
-	return time.Duration(float64(budget.Slice) * (1/max(share, flushShareMin) - 1))
+	return min(max((held-waitingMemtables)/(stallMemtables-waitingMemtables), flushShareMin), 1)
+}
+
+// flushNeed is a flush's budget.Task.Need. One that is awaited waits for no lull.
+func (t *Tree) flushNeed() float64 {
+	if t.awaited.Load() > 0 {
+		return 1
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.shareForRoom()
 }
 
 // compactionRest shortens as compactions fall behind, and is none well before
@@ -113,24 +127,40 @@ func (c *compactor) compactionRest(tables []virtualTable, lasts time.Duration) f
 		c.tree.mu.RLock()
 		defer c.tree.mu.RUnlock()
 		v, rest := c.tree.current, tt.rest(taken)
-		behind, awaited := c.behind(v), c.queued.Load() > 0 || c.pressed.Load()
+		least := c.leastShare(v)
 		switch {
-		case behind >= 1 || v.stallsWrites():
+		case least >= 1:
 			return 0
 		case c.excess(v, l0Percent*3/2) > c.intake.bytes:
 			rest = c.tree.opts.ifShared(restMin / 4)
-		case c.excess(v, l0Percent) > c.intake.bytes || awaited:
+		case c.excess(v, l0Percent) > c.intake.bytes || c.awaited():
 			rest = c.tree.opts.ifShared(restMin)
-		}
-		least := shareMax * behind
-		if awaited {
-			least = max(least, awaitedShare)
 		}
 		if c.late(v) {
 			return max(rest, c.tree.opts.Budget.ChargeLate(budget.Slice, least))
 		}
 		return max(rest, c.tree.opts.Budget.ChargeUrgent(budget.Compaction, budget.Slice, least))
 	}
+}
+
+func (c *compactor) awaited() bool { return c.queued.Load() > 0 || c.pressed.Load() }
+
+// leastShare returns how much of a core a compaction must have, however many edits wait. It needs the tree's mu.
+func (c *compactor) leastShare(v *version) float64 {
+	behind := c.behind(v)
+	if behind >= 1 || v.stallsWrites() {
+		return 1
+	} else if c.awaited() {
+		return max(shareMax*behind, awaitedShare)
+	}
+	return shareMax * behind
+}
+
+// need is a compaction's budget.Task.Need.
+func (c *compactor) need() float64 {
+	c.tree.mu.RLock()
+	defer c.tree.mu.RUnlock()
+	return c.leastShare(c.tree.current)
 }
 
 // behind is 0 while the tree is within its bounds, and 1 when live edits are no reason to wait any longer.

@@ -147,10 +147,9 @@ func isDamage(err error) bool { return store.IsHole(err) || errors.Is(err, disk.
 // run follows the log and builds, until the set closes.
 func (s *Set) run() {
 	shares := s.eng.Options().Budget
-	following := shares.Scheduler().View()
 	var tended, buildDue time.Time
 	for s.ctx.Err() == nil {
-		reached, built, rest := true, false, time.Duration(0)
+		reached, built, rest, least := true, false, time.Duration(0), 0.0
 		now, err := s.at(s.ctx, false, func(now *kv.Moment) (err error) {
 			if time.Since(tended) >= s.round {
 				tended = time.Now()
@@ -160,9 +159,9 @@ func (s *Set) run() {
 			s.purge()
 			began, waited := time.Now(), s.follower.queue.waited
 			reached, err = s.follower.advance(s.ctx, now)
-			rest = s.restAfter(time.Since(began) - (s.follower.queue.waited - waited))
+			rest, least = s.restAfter(time.Since(began)-(s.follower.queue.waited-waited)), s.need()
 			if s.preview.pending() { // an install waits for it, so it is part of a repair
-				rest = 0
+				rest, least = 0, 1
 			}
 			if built = reached && s.stepPreview(now); reached && !built && !time.Now().Before(buildDue) && !shares.Starved() {
 				began := time.Now()
@@ -174,27 +173,34 @@ func (s *Set) run() {
 		if err == nil {
 			now.Close()
 		}
+		ended := time.Now()
 		switch {
 		case err != nil || len(s.all()) == 0:
 			s.wake.Await(s.ctx, s.round)
-		case !reached && rest >= budget.Slice:
-			signal.Sleep(s.ctx, rest)
-		case !reached:
-			following.Yield()
-		case !built:
+			continue
+		case built: // which has taken its turns
+			continue
+		case reached:
 			s.wake.Await(s.ctx, max(min(followEvery, s.round), rest))
+		case rest >= budget.Slice:
+			signal.Sleep(s.ctx, rest)
 		}
+		shares.AwaitLull(time.Since(ended), least)
 	}
 }
 
 // restAfter charges a step of following, and returns the rest that it owes. It needs the lock.
+func (s *Set) restAfter(step time.Duration) time.Duration {
+	return s.eng.Options().Budget.ChargeUrgent(budget.Indexing, min(step, 2*budget.Slice), s.need()) // a longer one has waited
+}
+
+// need returns the share of a core that following must have, however many edits wait. It needs the lock.
 //
 // Following can wait for spare time only while the log keeps what it has yet to read, or the indexes would have to be
 // built again. So it takes more of the core as its backlog fills the log.
-func (s *Set) restAfter(step time.Duration) time.Duration {
+func (s *Set) need() float64 {
 	const urgentFrom, urgentAt, shareMax = 0.6, 0.85, 0.5
-	least := shareMax * min((s.eng.Log().Backlog(s.follower.reached)-urgentFrom)/(urgentAt-urgentFrom), 1)
-	return s.eng.Options().Budget.ChargeUrgent(budget.Indexing, min(step, 2*budget.Slice), least) // a longer one has waited
+	return shareMax * min((s.eng.Log().Backlog(s.follower.reached)-urgentFrom)/(urgentAt-urgentFrom), 1)
 }
 
 // at calls use with the lock and the present moment. Unless that fails it returns the moment, which must be closed.
