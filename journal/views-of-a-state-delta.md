@@ -7,7 +7,7 @@ With a million documents of which a twentieth had changed, the transfer took 19 
 
 ## Indexes
 
-While a state delta of over 100,000 keys is staged, each index gets a copy: a checkpoint of its tree, which shares its files. Each staged key gets the row of its record with the staged change merged in. At the install the copy takes the index's place, and follows the log from where it was made.
+While a state delta of over 100,000 keys is staged, each index gets a copy: a checkpoint of its tree, which shares its files. Each staged key gets the row of its record with the staged change merged in ([now without reading it](a-state-delta-as-edits.md)). At the install the copy takes the index's place, and follows the log from where it was made.
 That is right because [the edits which are delivered meanwhile commute with the state delta](live-during-a-state-delta.md). A smaller delta is checked afterwards, while a query waits.
 
 | option | |

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -24,45 +22,62 @@ func TableSpan(files vfs.FS, path string) (Range, uint64, error) {
 	return Range{string(from[1:]), string(to[1:])}, table.Count(), nil
 }
 
-// A TableEntry is what a Table does to one record.
-type TableEntry struct {
-	Key    string
-	change []byte // nil if it is wide, or was not asked for
+// A TableReader goes through a closed Table in the order of its keys. It must be closed.
+type TableReader struct {
+	table  *sstable.Table
+	cursor sstable.Cursor
+	valid  bool
 }
 
-// TableEntries returns the first entries that a closed Table has in a range, up to a limit. Unless changes is set,
-// they have only their keys.
-func TableEntries(files vfs.FS, path string, within Range, limit int, changes bool) (entries []TableEntry, _ error) {
-	const changeBytesMax = 1 << 20
+// OpenTable returns a reader that stands at the first key at or after from.
+func OpenTable(files vfs.FS, path, from string) (*TableReader, error) {
 	table, err := sstable.Open(files, path)
 	if err != nil {
 		return nil, err
 	}
-	defer table.Close()
-	var cursor sstable.Cursor
-	cursor.Reset(table)
-	stored, room := within.inTree(), changeBytesMax
-	for ok := cursor.Seek(stored.From); ok && len(entries) < limit && room > 0; ok = cursor.Next() {
-		e := cursor.Entry()
-		if bytes.Compare(e.Key, stored.To) >= 0 {
-			break
-		}
-		entry := TableEntry{Key: string(e.Key[1:])}
-		if changes && !e.Long {
-			entry.change, room = bytes.Clone(e.Value), room-len(e.Value)
-		}
-		entries = append(entries, entry)
-	}
-	return entries, cursor.Err()
+	r := &TableReader{table: table}
+	r.cursor.Reset(table)
+	r.valid = r.cursor.Seek(appendRecordKey(nil, from))
+	return r, nil
 }
 
-// After returns the record that an entry will make of r. It reports false if either is wide, or cannot be read.
-func (r Record) After(e TableEntry) (_ Record, known bool) {
-	change, err := new(causal.Parser).Change(e.change)
-	if e.change == nil || r.long != nil || err != nil {
-		return Record{}, false
+// Within reports whether the reader stands at a key of a range, which must not begin after that key.
+func (r *TableReader) Within(keys Range) bool {
+	return r.valid && (keys.To == "" || string(r.cursor.Entry().Key[1:]) < keys.To)
+}
+
+// Key returns the current key.
+func (r *TableReader) Key() string { return string(r.cursor.Entry().Key[1:]) }
+
+// Change returns what the table does to the current record, encoded, or nil if that is wide.
+// It lasts until the reader moves.
+func (r *TableReader) Change() []byte {
+	if e := r.cursor.Entry(); !e.Long && len(e.Value) > 0 {
+		return e.Value
 	}
-	return Joined(r.narrow, &change), true
+	return nil
+}
+
+// Next moves to the next key.
+func (r *TableReader) Next() { r.valid = r.cursor.Next() }
+
+// Err returns the error that ended the reader early, if one did.
+func (r *TableReader) Err() error { return r.cursor.Err() }
+
+// Close releases the file.
+func (r *TableReader) Close() { _ = r.table.Close() } // it was only read
+
+// TableKeys returns the first keys that a closed Table has in a range, up to a limit.
+func TableKeys(files vfs.FS, path string, within Range, limit int) (keys []string, _ error) {
+	r, err := OpenTable(files, path, within.From)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	for ; r.Within(within) && len(keys) < limit; r.Next() {
+		keys = append(keys, r.Key())
+	}
+	return keys, r.Err()
 }
 
 // Joined returns the record that a change makes of another. It shares the values of both.

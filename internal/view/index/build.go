@@ -98,7 +98,7 @@ type pass struct {
 	pace     budget.Pace
 	// Unless table is zero, the pass checks only the keys that it lists. Those that are left are in listed.
 	table  deltaTable
-	listed []store.TableEntry
+	listed []string
 	count  uint64 // of the keys that it has checked
 
 	// ahead is how many bundles may be parsed on other cores while the pass goes on.
@@ -110,11 +110,11 @@ type pass struct {
 
 func (p *pass) sparse() bool { return p.table != deltaTable{} }
 
-// previews reports whether the table has only been staged, so that its changes must be merged with the records.
+// previews reports whether the table has only been staged, so that the records lack its changes (staged.go).
 func (p *pass) previews() bool { return p.table.Position == stagedPosition }
 
 func (p *pass) run() {
-	if p.sparse() && !p.list() {
+	if p.sparse() && !p.previews() && !p.list() {
 		return
 	}
 	for i := range p.builders {
@@ -161,20 +161,23 @@ func unlessEmpty(keys store.Range) []store.Range {
 // list reads a step's keys from the table, and reports whether it could. If not, all that the table may have are unchecked.
 func (p *pass) list() (ok bool) {
 	var err error
-	p.listed, err = store.TableEntries(p.set.files, p.set.tablePath(p.table), p.keys, buildStepMax, p.previews())
+	p.listed, err = store.TableKeys(p.set.files, p.set.tablePath(p.table), p.keys, buildStepMax)
 	if err != nil {
 		for _, b := range p.builders {
 			b.ix.uncheck(p.keys)
 			b.ix.dropStale(p.table, []store.Range{p.keys}, 0)
 		}
 	} else if len(p.listed) > 0 {
-		p.keys.To = only(p.listed[len(p.listed)-1].Key).To
+		p.keys.To = only(p.listed[len(p.listed)-1]).To
 	}
 	return err == nil
 }
 
 // walk returns the keys that it has checked, and those after them that cannot be read, if any, with the reason.
 func (p *pass) walk() (checked store.Range, unreadable []store.Range, cause error) {
+	if p.previews() {
+		return p.followStaged()
+	}
 	checked, unreadable, cause = p.read()
 	if failed, err := p.checkWaiting(); err != nil {
 		return p.failedAt(failed, err)
@@ -196,8 +199,7 @@ func (p *pass) read() (checked store.Range, unreadable []store.Range, _ error) {
 			return p.failedAt(failed, err)
 		}
 		if checked.To, p.count = only(key).To, p.count+1; p.count%buildLookKeys == 0 {
-			p.pace.Yield()
-			if p.count >= buildStepMin && (p.count >= buildStepMax || p.set.awaited.Load() > 0 || time.Since(began) > buildStepTime) {
+			if p.pace.Yield(); p.hasDoneEnough(began) {
 				return checked, nil, nil
 			}
 		}
@@ -208,7 +210,7 @@ func (p *pass) read() (checked store.Range, unreadable []store.Range, _ error) {
 	if records.Err() == nil || p.sparse() && len(p.listed) == 0 {
 		return p.keys, nil, nil
 	} else if p.sparse() {
-		checked.To = p.listed[0].Key
+		checked.To = p.listed[0]
 	}
 	rest := store.Range{From: checked.To, To: p.keys.To}
 	if hole, met := store.HoleMet(records.Err()); met {
@@ -219,6 +221,12 @@ func (p *pass) read() (checked store.Range, unreadable []store.Range, _ error) {
 		}
 	}
 	return checked, []store.Range{rest}, records.Err()
+}
+
+// hasDoneEnough reports whether a step that began at some time should end.
+func (p *pass) hasDoneEnough(began time.Time) bool {
+	return p.count >= buildStepMin &&
+		(p.count >= buildStepMax || p.set.awaited.Load() > 0 || time.Since(began) > buildStepTime)
 }
 
 // next returns the next key to check. The walk then stands at its record or, if it is a listed key that has none, beyond it.
@@ -235,7 +243,7 @@ func (p *pass) next(records *store.Records) (key string, ok bool) {
 	if p.listed = p.listed[min(p.count, 1):]; len(p.listed) == 0 {
 		return "", false
 	}
-	key = p.listed[0].Key
+	key = p.listed[0]
 	records.SkipTo(key)
 	return key, records.Err() == nil
 }
@@ -256,26 +264,10 @@ func (p *pass) take(key string, records *store.Records) (failed string, _ error)
 		record.Close()
 		return key, err
 	}
-	if p.previews() {
-		defer record.Close()
-		after, known := record.After(p.listed[0])
-		if !known {
-			p.putOff(key)
-			return "", nil
-		}
-		record = after
-	}
 	if p.filling().add(key, record) {
 		return p.send()
 	}
 	return "", nil
-}
-
-// putOff leaves a key of a preview to be checked after the install.
-func (p *pass) putOff(key string) {
-	for _, b := range p.builders {
-		b.ix.uncheck(only(key))
-	}
 }
 
 // give has the i-th builder take a record's row.
@@ -283,9 +275,6 @@ func (p *pass) give(i int, record *bundled, next *row) {
 	b, key := &p.builders[i], record.key
 	if p.sparse() {
 		b.skipTo(key)
-	}
-	if p.previews() && p.set.eng.EditedAt(key) > b.ix.Position { // the copy has yet to follow those edits
-		next.readAt = p.now.Position
 	}
 	if b.add(key, next); !record.missing {
 		b.ix.Documents++
@@ -298,6 +287,8 @@ type builder struct {
 	rows *lsm.Walk // as they were when the pass began
 	end  []byte    // of those
 	err  error
+	// sought is the memory of a key to seek.
+	sought []byte
 }
 
 func (b *builder) add(key string, next *row) {
@@ -313,7 +304,8 @@ func (b *builder) add(key string, next *row) {
 // skipTo passes over the rows up to a key, and leaves them as they are.
 func (b *builder) skipTo(key string) {
 	if b.rows.Valid() && string(b.rows.Key()[1:]) < key[len(document.Prefix):] {
-		b.rows.Seek(appendRowKey(nil, key), b.end)
+		b.sought = appendRowKey(b.sought[:0], key)
+		b.rows.Seek(b.sought, b.end)
 	}
 }
 

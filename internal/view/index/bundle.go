@@ -77,9 +77,8 @@ func (b *bundle) followVersions(p *pass, record *causal.Record, patches [][]byte
 			return false
 		}
 		b.stored = causal.Edit{Value: patches[n], Bans: record.Bans, Sums: record.Sums}
-		e.Edit, e.dot, followed = &b.stored, v.Dot, true
-		p.set.follower.parse(e)
-		e.steps = slices.DeleteFunc(e.steps, func(s document.Step) bool { return s.Value != nil && v.Cut.Takes(s.Number) })
+		e.Edit, followed = &b.stored, true
+		p.set.follower.parseVersion(e, &record.Versions[n])
 		for i := range rows {
 			if !p.builders[i].ix.follow(e, &rows[i]) {
 				return false
@@ -87,6 +86,13 @@ func (b *bundle) followVersions(p *pass, record *causal.Record, patches [][]byte
 		}
 	}
 	return followed
+}
+
+// parseVersion is parse for an edit that stands for what is left of a stored version.
+func (f *follower) parseVersion(e *edit, v *causal.Version) {
+	e.dot = v.Dot
+	f.parse(e)
+	e.steps = slices.DeleteFunc(e.steps, func(s document.Step) bool { return s.Value != nil && v.Cut.Takes(s.Number) })
 }
 
 // filling returns the bundle that takes the pass's next record.
@@ -156,10 +162,7 @@ func (p *pass) check(record *bundled, rows []row) error {
 		}
 	}
 	err := p.now.Merge(p.set.ctx, record.key, record.Record, add)
-	if err != nil && p.previews() { // its dictionary may be in the state delta
-		p.putOff(record.key)
-		return nil
-	} else if errors.As(err, new(dictionary.Undecodable)) {
+	if errors.As(err, new(dictionary.Undecodable)) {
 		add(nil)
 		return nil
 	}

@@ -18,10 +18,10 @@ import (
 // places at the install. Queries so go on from the old records' index to the new records', with no build between.
 // See journal/views-of-a-state-delta.md.
 //
-// A copy is a checkpoint of its index's tree, and follows no edit. Each staged key gets the row of its record as that is
-// at the time, with the staged change merged in, and the row says when it was read. After the install the copy follows
-// the log from where it was made. That is right because the edits which are delivered meanwhile commute with the state
-// delta (R8). Whatever goes wrong with a copy, the index itself checks the changed keys afterwards (stale.go).
+// A copy is a checkpoint of its index's tree, and follows no edit. Each staged change is applied to its key's row
+// (staged.go). After the install the copy follows the log from where it was made. That is right because the edits which
+// are delivered meanwhile commute with the state delta (R8).
+// Whatever goes wrong with a copy, the index itself checks the changed keys afterwards (stale.go).
 const (
 	// previewsDir has the copies. It is no index's folder, since those end with a hash.
 	previewsDir = "previews"
@@ -59,7 +59,8 @@ type preview struct {
 	keys   uint64
 	copies []*index
 	// copied has the indexes that have been copied, or could not be.
-	copied []*index
+	copied  []*index
+	changes stagedChanges
 }
 
 // pending reports whether some copy has keys to check. v may be nil.
@@ -271,6 +272,7 @@ func (s *Set) dropPreview() {
 	for _, c := range s.preview.copies {
 		c.close()
 	}
+	s.preview.changes.close()
 	s.swept = s.swept && len(s.preview.copied) == 0
 	s.preview = nil
 }
