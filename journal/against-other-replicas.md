@@ -31,7 +31,7 @@ Its driver had 725 lines, and had never run against CouchDB itself. It is last i
 ## All five at d57da4c3
 
 A replica on one core applies one writer's 25,000 edits a second, and has no clients. Only ours has TLS and keeps concurrent edits.
-From [`depot-lab versus SYSTEM`](../docs/testing.md#against-other-systems) with `--records 1000000 --duration 40s --backlog 300000`, on a machine of 32 cores that ran two or three systems at once. Each figure is the median of three, with the worst in brackets.
+From [`depot-lab versus SYSTEM`](../internal/lab/README.md#against-other-systems) with `--records 1000000 --duration 40s --backlog 300000`, on a machine of 32 cores that ran two or three systems at once. Each figure is the median of three, with the worst in brackets.
 
 | | d57da4c3 | release 1.1 | Valkey 9.1 | PostgreSQL 18.6 | NATS 2.15 |
 | --- | --- | --- | --- | --- | --- |

@@ -5,7 +5,7 @@
 **The problem.** Flushes and compactions were half of what a depot writes, and took about 3 µs of its core for each edit. The targets were 140 bytes and 1.3 µs,
 with 40 million records from 600 origins and a member long away.
 
-**The measure** is `TestSteadyEditsWriteFewBytes` in `storage/store`, with the flags in [the lab's guide](../docs/testing.md#the-store-alone). It commits the standard workload's operands, less its deletes,
+**The measure** is `TestSteadyEditsWriteFewBytes` in `storage/store`, with the flags in [the lab's guide](../internal/lab/README.md#the-store-alone). It commits the standard workload's operands, less its deletes,
 until compaction has settled, and checks what it then reads. Bytes repeat exactly. Times are from a machine with a load average of 40, where one program took from 1.3 to 2.1 µs, so only runs that were made together compare.
 
 ## Where the bytes went
@@ -99,7 +99,7 @@ None of these was more than a few lines, and none was committed.
 
 ## In summary
 
-From [its own benchmark](../docs/testing.md#the-store-alone), on one core of a busy AMD EPYC, with a member away. The log is not counted.
+From [its own benchmark](../internal/lab/README.md#the-store-alone), on one core of a busy AMD EPYC, with a member away. The log is not counted.
 
 | | bytes written for an edit | µs an edit | most disk for a record, bytes |
 | --- | --- | --- | --- |

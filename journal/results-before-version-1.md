@@ -57,7 +57,7 @@ count as never shown; the one that we looked at had failed. Saves took 420 ms at
 
 ### On 200
 
-The commands are in [lab.md](../docs/testing.md#across-machines), with `--members 200 --skew 2.7 --warmup 20s`. That skew gives the busiest depot the 300 or so edits a second that it
+The commands are in [lab.md](../internal/lab/README.md#across-machines), with `--members 200 --skew 2.7 --warmup 20s`. That skew gives the busiest depot the 300 or so edits a second that it
 would have among 600. Two members were cut off for five minutes, and two other pairs for 90 s, and all went on taking edits. At 420 s a tenth of all were killed, and started 20 s later.
 From 3.5 to 5 were away or catching up on average. Compaction runs from about 290 s. These are all the runs, in order, on one set of machines.
 

@@ -72,7 +72,7 @@ A benchmark exits with a failure if an answer or a replica is wrong, or if `spli
 | `storm-zipf` | 16 one-core members, 2 million records, 25,000 edits/s with Zipf 0.99 | |
 | `split` | as `wide`, 300/300 with 2 MiB logs | rounds until the replicas are identical |
 | `split-kill` | as `wide`, 10% killed | the survivors' worst round, and rounds until normal |
-| `hollin` | 12 members | nothing: it rehearses [the run across machines](../docs/testing.md#across-machines), with `--edges` and `--index` as there |
+| `hollin` | 12 members | nothing: it rehearses [the run across machines](../internal/lab/README.md#across-machines), with `--edges` and `--index` as there |
 
 ### Stand-ins
 

@@ -12,7 +12,7 @@ import (
 	"testing"
 )
 
-// A smallField is the recipe of docs/testing.md, with several machines in one.
+// A smallField is the recipe of internal/lab/README.md, with several machines in one.
 type smallField struct {
 	*testing.T
 	dir, kit string

@@ -10,12 +10,23 @@ import (
 	"github.com/alecthomas/kong"
 )
 
+// guides returns the text of the pages that say how to run the lab.
+func guides(t *testing.T) (text string) {
+	for _, page := range []string{"docs/testing.md", "internal/lab/README.md"} {
+		content, err := os.ReadFile("../../" + page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		text += string(content)
+	}
+	return text
+}
+
 // The guide's runs take minutes, or hundreds of machines. Other tests make small ones, and this checks their flags.
 func TestTheGuidesCommandsAreUnderstood(t *testing.T) {
-	guide, err := os.ReadFile("../../docs/testing.md")
-	lines := regexp.MustCompile(`(?m)^ *(?:go run \./cmd/|kit/)?depot-lab ([^#\n]+)`).FindAllStringSubmatch(string(guide), -1)
+	lines := regexp.MustCompile(`(?m)^ *(?:go run \./cmd/|kit/)?depot-lab ([^#\n]+)`).FindAllStringSubmatch(guides(t), -1)
 	if len(lines) == 0 {
-		t.Fatalf("the guide has no commands: %v", err)
+		t.Fatal("the guides have no commands")
 	}
 	t.Chdir(t.TempDir())
 	for _, folder := range []string{"kit", "gathered", "bin"} {
@@ -39,10 +50,9 @@ func TestTheGuidesTestCommandsFindTheirTestsAndFlags(t *testing.T) {
 	if testing.Short() {
 		t.Skip("compiles other packages' tests")
 	}
-	guide, err := os.ReadFile("../../docs/testing.md")
-	lines := regexp.MustCompile(`(?m)^(?:taskset -c 0 )?go (test [^#\n]+)`).FindAllStringSubmatch(string(guide), -1)
+	lines := regexp.MustCompile(`(?m)^(?:taskset -c 0 )?go (test [^#\n]+)`).FindAllStringSubmatch(guides(t), -1)
 	if len(lines) == 0 {
-		t.Fatalf("the guide has no commands: %v", err)
+		t.Fatal("the guides have no commands")
 	}
 	for _, line := range lines {
 		listing := strings.Replace(line[1], "-run", "-list", 1)

@@ -3,7 +3,7 @@
 //
 // It logs in to no machine. Whoever has the machines copies a Kit to each, runs one command on each, cuts their links
 // as the Schedule says, and gathers the results for package report. The machines tell each other what they must through
-// records of the cluster itself. docs/testing.md has the recipe.
+// records of the cluster itself. internal/lab/README.md has the recipe.
 package field
 
 import (

@@ -27,7 +27,7 @@ var (
 	steadyPresent   = flag.Bool("steady-present", false, "let edits become stable, as when no member is away")
 )
 
-// TestSteadyEditsWriteFewBytes is also the store's benchmark: see docs/testing.md. Only bytes are judged.
+// TestSteadyEditsWriteFewBytes is also the store's benchmark: see internal/lab/README.md. Only bytes are judged.
 func TestSteadyEditsWriteFewBytes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes several seconds")
