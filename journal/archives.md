@@ -5,7 +5,7 @@
 ## The problem
 
 A model tried release 3.0 as a railway's engineer would, and could not learn what a record had said the week before. The feed empties within seconds, and lacks what a state delta brought:
-a depot made 300,000 edits of 100 keys during a cut, and its peer's feed had none of them. [The protocol](../docs/protocol.md#archives) has the rules that were chosen, H1 to H4.
+a depot made 300,000 edits of 100 keys during a cut, and its peer's feed had none of them. [The package](../internal/archive/README.md) has the rules that were chosen, H1 to H4.
 
 | option | why not |
 | --- | --- |

@@ -3,7 +3,7 @@
 2027-01-10. In force.
 
 Crews photograph what they find. A 3 MB photo in a record would take 1.8 GB of the depots' disks, and would hold up the edits behind it on every line.
-So the record, which is 160 bytes as a batch, goes everywhere, and the bytes go to declared keepers. [The protocol](../docs/protocol.md#files) has the rules, F1 to F6.
+So the record, which is 160 bytes as a batch, goes everywhere, and the bytes go to declared keepers. [The package](../internal/files/README.md) has the rules, F1 to F6.
 
 ## What we rejected
 

@@ -19,7 +19,7 @@ Only the first and the last were built. The others lost by argument.
 
 ## The decision
 
-[The protocol](../docs/protocol.md#edges) has the rules. What makes them cheap:
+[The package](../internal/edge/README.md) has the rules. What makes them cheap:
 
 - A first making's ban is worked out from its batch, so it costs two bytes between members. It takes about 25 bytes in the record and in contexts until it is stable. A write at a member that has the making adds no ban, since the record has it already.
 - Edges get that ban only for a stream that has a remaking.

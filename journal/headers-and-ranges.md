@@ -68,7 +68,7 @@ Applying an edit appends one merge operand, and reads nothing. A record is the m
 | --- | --- | --- | --- |
 | gone | each origin's highest dot that has been dropped, with its stamp | maximum | once the record is settled |
 | floor | the highest stamp that has left gone, which keeps only its newest few entries | maximum | once the record is settled |
-| bans | for each path, the dots, stamps or [labels](../docs/protocol.md#edges) that lose it on arrival | union | once those have all arrived |
+| bans | for each path, the dots, stamps or [labels](../internal/edge/README.md) that lose it on arrival | union | once those have all arrived |
 | counter table | for each field and origin, a running sum and an offset | the higher counter | never |
 
 - **R29. An operand or a record is *settled* when all its versions are stable, and a merge ignores the gone and the floor of a settled input.**

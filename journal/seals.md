@@ -8,7 +8,7 @@ An order that was signed at 31 mm merged with a cut-off depot's edit into "signe
 
 ## The design
 
-[The rules](../docs/protocol.md#seals) change neither the merge, the clock nor the watermark. A seal is one batch: a patch that writes the content's hash, its *mark*, to `_seal`, and a put of that content which has no context. The patch is rehearsed to find the hash, and its real draft is refused unless it comes to the same.
+[The rules](../internal/seal/README.md) change neither the merge, the clock nor the watermark. A seal is one batch: a patch that writes the content's hash, its *mark*, to `_seal`, and a put of that content which has no context. The patch is rehearsed to find the hash, and its real draft is refused unless it comes to the same.
 
 | option | why not |
 | --- | --- |

@@ -5,7 +5,7 @@
 ## The problem
 
 A model followed release 3.0's guide to undo a script's 200,000 edits from a backup. That put none right, made 199,500 conflicts, and brought back 500 scrapped parts.
-[The protocol](../docs/protocol.md#archives) has the rules that were chosen, U1 to U3. None changes the merge, the clock or the watermark.
+[The package](../internal/archive/README.md) has the rules that were chosen, U1 to U3. None changes the merge, the clock or the watermark.
 
 | option | why not |
 | --- | --- |

@@ -3,7 +3,7 @@
 // An archive follows its own log into a folder (package folder). Whatever its clock covers and that folder lacks is a
 // gap, which it fetches from another archive or from the edits' authors. For that, every member keeps its own edits
 // until each archive has given a receipt for them. None of this changes a record, the clock or the watermark.
-// docs/protocol.md has the rules.
+// README.md has the rules.
 package archive
 
 import (

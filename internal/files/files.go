@@ -1,5 +1,5 @@
 // Package files moves the bytes of files between sites, and decides when a site may give them up. A file's record
-// spreads as any value does, and this package only reads it. The rules are F1 to F6 in docs/protocol.md:
+// spreads as any value does, and this package only reads it. The rules are F1 to F6 in README.md:
 //
 //   - F1 (save.go): only a site that holds the bytes writes a record, and each record has a new ID.
 //   - F2 (fetch.go): a site takes bytes only for an ID that its own record shows, and checks each piece.

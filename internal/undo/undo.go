@@ -3,7 +3,7 @@
 // An archive plans each record from its chronicle: which values it would have without the chosen edits (target.go), and
 // which write gets it there (patch.go). The member that was asked makes that write only if its own record is still the
 // one that was planned from (apply.go). Nothing records an undo. Its writes are later edits like any other, so to run
-// it again finishes it, and otherwise writes nothing. docs/protocol.md has the rules, U1 to U3.
+// it again finishes it, and otherwise writes nothing. archive/README.md has the rules, U1 to U3.
 package undo
 
 import (
