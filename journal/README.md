@@ -3,24 +3,32 @@
 Each entry is one decision: the problem and how we knew of it, the options with their figures, what failed, and our wrong guesses. An entry describes the code of its date, and a test that it names may now be only in the history.
 [The guides](../docs) say what is true of this version.
 
-## The design in twelve decisions
+## Twenty entries to read first
 
-Read these in order.
+They go from the data model outwards. The rest of the journal refines these.
 
 | | decision | why |
 | --- | --- | --- |
 | 1 | [A dot for each sibling, and one clock for the replica](causal-model.md) | A version vector for each key would reach 600 entries. |
 | 2 | [A bounded header in each record](headers-and-ranges.md) | A context must work at any depot, and no store may grow with every edit while one is away. |
 | 3 | [A document is its patches](document-layout.md) | Fields then merge with no second protocol. |
-| 4 | [Edits are blind merges behind a log](storage-layout.md), in [our own LSM tree](own-tree.md) | One core must apply 25,000 edits a second, so an edit reads nothing. |
+| 4 | [Edits are blind merges behind a log](storage-layout.md) | One core must apply 25,000 edits a second, so an edit reads nothing. |
 | 5 | [A value is encoded once, at its origin](encode-once.md) | Compressing it again at each step took 42% of an edit's CPU. |
-| 6 | [Edits spread in two hops, by one route](two-hops.md), as [a pure state machine](protocol-core.md) decides | Each hop costs time, and a second route doubles the bytes. |
-| 7 | [A long outage is repaired by one pass over a snapshot](state-deltas.md) | No log holds twelve hours' edits. |
-| 8 | [The watermark comes from reports, and expiry needs no vote](watermark-and-expiry.md) | Some member is always away, and a majority may be out of reach. |
-| 9 | [A member that knows it may be wrong does not answer](who-may-answer.md) | An old or empty disk would show deleted records. |
-| 10 | [Own edits are logged twice](two-copies-of-own-edits.md), and [damage is rebuilt from copies and the log](copies-and-the-log.md) | A cut-off depot holds the only copy of its writes. |
-| 11 | [A fork is only found](forks.md), and [an operator salvages it](salvage.md) | Mending it automatically took up to 25 GB a member, and still lost writes. |
-| 12 | [An edge is in no clock, and its member decides for it](edge-parent.md) | Small sites and tablets must not widen clocks or hold back trimming. |
+| 6 | [Edits spread in two hops, by one route](two-hops.md) | Each hop costs time, and a second route doubles the bytes. |
+| 7 | [A pure state machine decides what to send](protocol-core.md) | 600 of them then run in one test, and a seed replays exactly. |
+| 8 | [A link is a cursor for each origin, with credit](cursors-and-credit.md) | When members that were behind stopped relaying, a fleet in which most were behind stayed so. |
+| 9 | [A long outage is repaired by one pass over a snapshot](state-deltas.md) | No log holds twelve hours' edits. |
+| 10 | [The watermark comes from reports, and expiry needs no vote](watermark-and-expiry.md) | Some member is always away, and a majority may be out of reach. |
+| 11 | [A member that knows it may be wrong does not answer](who-may-answer.md) | An old or empty disk would show deleted records. |
+| 12 | [Damage is rebuilt from copies and the log](copies-and-the-log.md) | A cut-off depot holds the only copy of its writes. |
+| 13 | [A fork is only found, and an operator salvages it](forks.md) | Mending it automatically took up to 25 GB a member, and still lost writes. |
+| 14 | [An edge is in no clock, and its member decides for it](edge-parent.md) | Small sites and tablets must not widen clocks or hold back trimming. |
+| 15 | [An edit carries the rows that it changes in the indexes](terms-in-edits.md) | Reading each record left an index behind for good, on a store larger than memory. |
+| 16 | [A few members keep the history](archives.md) | Every edit on every disk would be 100 GB a day at each. |
+| 17 | [A file's record goes to all, and its bytes to a few](files.md) | One photo in a record would take 1.8 GB of the depots' disks. |
+| 18 | [A release rolls in, and then an operator raises one level](rolling-upgrades.md) | Among 600 depots some depot is always away, so they cannot all cut over together. |
+| 19 | [Whole clusters are simulated under random faults](simulate-whole-clusters.md) | Rare interleavings show only there, and each bug is kept as a story. |
+| 20 | [Where the time goes among 600 members](where-the-time-goes-with-packed-links.md) | It shows what one machine cannot: slow hosts, and the disorder of 600 origins. |
 
 ## Reading and adding entries
 
