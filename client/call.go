@@ -154,6 +154,8 @@ func (c *Client) attempt(ctx context.Context, req call, answer any) error {
 	if page, streamed := answer.(*valuePage); streamed {
 		err = page.read(arriving)
 		_, _ = io.CopyN(io.Discard, arriving, 2) // the line's end, so that the connection is used again
+	} else if file, raw := answer.(*rawAnswer); raw {
+		*file, err = io.ReadAll(arriving)
 	} else if body, err = io.ReadAll(arriving); err == nil && answer != nil {
 		err = json.Unmarshal(body, answer)
 	}

@@ -56,6 +56,7 @@ type queryRequest struct {
 	Count    bool   `json:"count,omitempty"`
 	Group    string `json:"group,omitempty"`
 	Sum      string `json:"sum,omitempty"`
+	Format   string `json:"format,omitempty"`
 }
 
 func (c *Client) query(ctx context.Context, q queryRequest, answer any) error {

@@ -98,6 +98,13 @@ func (d *goDriver) answer(t *testing.T, q request) (a answer, err error) {
 			a.Keys = append(a.Keys, fmt.Sprintf("%s %d %s %d", g.Value, g.Count, g.Sum, g.Skipped))
 		}
 		return a, err
+	case "csv":
+		report := client.Report{}
+		if q.Scan {
+			report.Sum, report.Group, q.Fields = q.Fields[0], q.Fields[1], nil
+		}
+		file, err := d.CSV(d.ctx, q.search(t), report)
+		return answer{Kind: string(file)}, err
 	case "create_index":
 		_, err = d.CreateIndex(d.ctx, client.IndexSpec{Name: q.Index, Prefix: q.Key, Fields: q.Fields})
 	case "delete_index":

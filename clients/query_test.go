@@ -40,6 +40,7 @@ func queries(u *user) {
 		{"value":10,"count":1},{"value":"1","count":1},{"value":"ｚ","count":1},{"value":"🚂","count":1}]`))
 
 	sums(u)
+	sheets(u)
 
 	u.proxy.next(loseAnswer) // a query writes nothing, so it is never in doubt
 	u.refused("bad_request", request{Call: "query", Where: raw(`{"/batch":{"$like":"B"}}`)})

@@ -25,3 +25,14 @@ func sums(u *user) {
 
 	u.refused("bad_request", request{Call: "sum", Key: "part/", Where: raw(`{}`), Fields: []string{""}, Scan: true})
 }
+
+// sheets follows queries too. To the drivers, a CSV with a scan is one of sums.
+func sheets(u *user) {
+	u.do(request{Call: "patch", Key: "part/1", Patch: raw(`{"note":"=1+é"}`)})
+	list := request{Call: "csv", Key: "part/", Where: raw(`{"/batch":"B1"}`), Fields: []string{"/n", "/note"}}
+	u.proxy.next(loseAnswer)
+	u.want("documents", u.do(list).Kind, "\ufeffkey,/n,/note\npart/1,1,'=1+é\npart/3,3,\n")
+	list.Fields, list.Scan = []string{"/n", "/batch"}, true
+	u.want("totals", u.do(list).Kind, "\ufeff/batch,count,sum,skipped\nB1,2,4,0\n")
+	u.refused("bad_request", request{Call: "csv", Key: "part/", Where: list.Where})
+}

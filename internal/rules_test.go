@@ -53,7 +53,7 @@ var layers = [][]string{
 	{"causal", "storage/disk", "api/admission", "storage/dict"},
 	{"format", "causal/abridge", "peercall", "files/shelf", "edge/tunnel"},
 	{"frame", "packed", "storage/sstable", "document", "storage/envelope"},
-	{"storage/lsm", "storage/wide", "view/selector", "edge/wire", "seal", "settle"},
+	{"storage/lsm", "storage/wide", "view/selector", "sheet", "edge/wire", "seal", "settle"},
 	{"archive/table", "storage/merge", "edge/outbox"},
 	{"roster", "replication/stability", "replication/progress", "storage/wal", "storage/store", "auth/signed", "edge/view/overlay"},
 	{"archive/folder", "remaking", "replication/packing"},

@@ -114,6 +114,10 @@ const calls = {
     const totals = await client.sums(q.fields[0], q.fields[1], { prefix: q.key, where: q.where });
     return { keys: totals.map((t) => `${JSON.stringify(t.value)} ${t.count} ${t.sum} ${t.skipped}`) };
   },
+  csv: async (q) => {
+    const shape = q.scan ? { sum: q.fields[0], group: q.fields[1], scan: true } : { fields: q.fields };
+    return { kind: await client.csv({ prefix: q.key, where: q.where, ...shape }) };
+  },
   create_index: async (q) => ({ kind: (await client.createIndex({ name: q.index, prefix: q.key, fields: q.fields })).name }),
   delete_index: (q) => client.deleteIndex(q.index),
   indexes: async () => ({ keys: (await client.indexes()).map((i) => `${i.name} ${i.state}`) }),

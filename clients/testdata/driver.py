@@ -125,6 +125,9 @@ def answer(call, key="", context="", value="", patch=None, ops=(), docs=False, a
     if call == "sums":
         totals = client.sums(key, q["where"], of=q["fields"][0], by=q["fields"][1])
         return {"keys": [f"{json.dumps(t.value)} {t.count} {t.sum} {t.skipped}" for t in totals]}
+    if call == "csv":
+        shape = {"of": q["fields"][0], "by": q["fields"][1], "scan": True} if q.get("scan") else {"fields": q.get("fields")}
+        return {"kind": client.csv(key, q["where"], **shape).decode()}
     if call == "create_index":
         return {"kind": client.create_index(q["index"], q["fields"], prefix=key).name}
     if call == "delete_index":

@@ -80,7 +80,7 @@ func TestTheSealGuidesExamplesDoWhatItSays(t *testing.T) {
 
 func TestTheReportGuidesExamplesPrintWhatItShows(t *testing.T) {
 	t.Parallel()
-	followAtTheReadmesMember(t, "docs/reports.md", append(shownAnswers(t, "docs/reports.md"), `\norder/1 +- +"done"\n`)...)
+	followAtTheReadmesMember(t, "docs/reports.md", append(shownAnswers(t, "docs/reports.md"), `/part,count,sum,skipped\nBP-4471,2,42,0\n`, `imported 0 values, skipped 2 values`)...)
 }
 
 func TestTheCommandGuidesExamplesPrintWhatItShows(t *testing.T) {

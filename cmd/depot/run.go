@@ -45,7 +45,7 @@ type commands struct {
 	Conflicts records.ConflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
 	Resolve   records.ResolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
 	Import    records.ImportCmd    `cmd:"" group:"Records" help:"Load records from JSON or CSV."`
-	Export    records.ExportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines."`
+	Export    records.ExportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines or CSV."`
 
 	Status  statusCmd          `cmd:"" group:"Operating" help:"Show how a member is doing."`
 	Verify  verifyCmd          `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`

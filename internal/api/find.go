@@ -34,6 +34,7 @@ type queryBody struct {
 	Sum      string         `json:"sum"`
 	Scan     bool           `json:"scan"`
 	Index    string         `json:"index"`
+	Format   string         `json:"format"`
 }
 
 type pathList []string
@@ -48,13 +49,16 @@ func (paths *pathList) UnmarshalJSONFrom(dec *jsontext.Decoder) error {
 
 // find answers a query.
 func (c *call) find() error {
-	q, err := c.readQuery()
+	var body queryBody
+	q, err := c.readQuery(&body)
 	if err != nil {
 		return err
 	}
 	after, err := c.session()
 	if err != nil {
 		return err
+	} else if body.Format == "csv" {
+		return c.sendCSV(after, q)
 	}
 	found, at, err := c.runQuery(after, q)
 	if err != nil {
@@ -74,9 +78,8 @@ func (c *call) find() error {
 	return nil
 }
 
-func (c *call) readQuery() (index.Query, error) {
-	var body queryBody
-	if err := cmp.Or(c.readJSON(queryBytesMax, &body), c.authenticate()); err != nil { // a slow body can take long
+func (c *call) readQuery(body *queryBody) (index.Query, error) {
+	if err := cmp.Or(c.readJSON(queryBytesMax, body), c.authenticate(), body.checkFormat()); err != nil { // a slow body can take long
 		return index.Query{}, err
 	}
 	q := index.Query{

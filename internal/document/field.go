@@ -66,7 +66,7 @@ func (d *Document) field(path string) Field {
 	for anchor, above := Anchor(path), parent(path); len(above) >= len(anchor); above = parent(above) {
 		if n := d.nodes[above]; n != nil {
 			for _, v := range n.values {
-				if inner := descend(v.JSON, jsontext.Pointer(path[len(above):])); inner != nil {
+				if inner := Descend(v.JSON, jsontext.Pointer(path[len(above):])); inner != nil {
 					f.Values, f.Plain, f.Holder = append(f.Values, inner), false, PartID{}
 				}
 			}
@@ -93,8 +93,8 @@ func Within(path, outer string) bool {
 	return strings.HasPrefix(path, outer) && (len(path) == len(outer) || path[len(outer)] == '/')
 }
 
-// descend returns what a pointer leads to inside a value, or nil.
-func descend(value []byte, pointer jsontext.Pointer) []byte {
+// Descend returns what a pointer leads to inside a well-formed value, or nil.
+func Descend(value []byte, pointer jsontext.Pointer) []byte {
 	for step := range pointer.Tokens() {
 		outer := value
 		value = nil

@@ -3,7 +3,7 @@ import { EraseCalls } from "./erase.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
 import { abandon, type FileItem, filePath, type FileSource, piecesOf, type PutFileOptions, smallFileBytes, type Upload, upload, type UploadOptions } from "./files.js";
 import { understood } from "./options.js";
-import { addGroups, checkWhere, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
+import { addGroups, checkWhere, type CsvOptions, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
 import type { Changes, Document, Item, JsonObject, Op, Records, WatchEvent, Written } from "./records.js";
 import { parseSeals, type Seal, type SealItem } from "./seals.js";
 import { mergeSessions } from "./session.js";
@@ -195,6 +195,17 @@ export class Client extends EraseCalls {
   /** Does as {@link sum} for each of the {@link groups} of the path `by`. */
   async sums(path: string, by: string, selection: Selection = {}): Promise<GroupTotal[]> {
     return addTotals(this.#parts(selection, { sum: checkedPath("a sum", path), group: checkedPath("a group", by) }));
+  }
+
+  /**
+   * Returns a whole answer as a file for a spreadsheet, in which no text is taken for a formula, a number or a date.
+   * Totals come only once the replica has them all, so those of a long scan may need a longer `timeoutMs`.
+   */
+  async csv({ signal, ...options }: CsvOptions): Promise<string> {
+    checkWhere(options.where);
+    const body = encode({ ...options, format: "csv" });
+    const { text } = await this.#transport.call({ method: "POST", path: queryPath, body, signal, textual: true });
+    return `\ufeff${text}`; // decoding has dropped the byte-order mark
   }
 
   /** Declares an index, which every replica then builds. It needs admin rights, and may be repeated. */

@@ -7,7 +7,7 @@ export { DepotError, OutcomeUnknown } from "./errors.js";
 export type { Archives, ArchiveSpec, Coverage, Difference, Gap } from "./history.js";
 export type { HistoryOptions, HistoryPage, Past, PastChange } from "./history.js";
 export { inc, max, min } from "./patch.js";
-export type { Group, Index, IndexSpec, Operators, QueryOptions, Scalar, Selection } from "./queries.js";
+export type { CsvOptions, Group, Index, IndexSpec, Operators, QueryOptions, Scalar, Selection } from "./queries.js";
 export type * from "./records.js";
 export type { Decision, ResolveOptions, ResolvePage, Side } from "./resolve.js";
 export type { Seal, SealItem } from "./seals.js";

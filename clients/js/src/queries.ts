@@ -43,6 +43,17 @@ export interface QueryOptions extends Selection {
   contexts?: boolean;
 }
 
+/** A CSV has a row for each document and a column for each of `fields`, or else totals. */
+export interface CsvOptions extends Selection {
+  fields?: string[];
+  reverse?: boolean;
+  count?: boolean;
+  /** A path, by whose values to count. */
+  group?: string;
+  /** A path, whose numbers to add up beside each count. */
+  sum?: string;
+}
+
 /** Declares an index of the documents under a prefix. Put the fields that are matched by equality first. */
 export interface IndexSpec {
   name: string;

@@ -26,6 +26,8 @@ export interface Call {
   heldMs?: number;
   /** Its answer has no body. */
   noContent?: boolean;
+  /** Its answer is not JSON. */
+  textual?: boolean;
   /** It changes no record, and may be repeated freely. */
   harmless?: boolean;
 }
@@ -234,7 +236,7 @@ export class Transport {
     try {
       const response = await this.#send(call, limit.signal);
       const text = await readText(response, () => (left = countdown(timeoutMs)));
-      return { data: response.status === 204 && call.noContent ? {} : JSON.parse(text), text, headers: response.headers };
+      return { data: call.textual || (response.status === 204 && call.noContent) ? {} : JSON.parse(text), text, headers: response.headers };
     } finally {
       clearInterval(clock);
       limit.abort();

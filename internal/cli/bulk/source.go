@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/cli/datafile"
+	"depotledger.example/depot/internal/sheet"
 )
 
 const (
@@ -95,9 +97,14 @@ var ErrNumbersInJSON = errors.New("--number is for a CSV, and this file is JSON,
 
 func (s *source) records(file io.Reader) (iter.Seq2[datafile.Record, error], error) {
 	text, err := datafile.Text(file)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	switch start, _ := text.Peek(sheet.BeginsBytes); { // whatever reads the file meets any error again
+	case s.opts.Key == nil && sheet.Begins(start):
+		return sheetRecords(text), nil
+	case sheet.Begins(start) && !bytes.ContainsAny(start[:min(len(start), len(`"key"`)+1)], "\r\n"): // a lone column "key" may be any file's
+		return nil, ErrSheetHasKeys
 	case s.opts.Key != nil && (s.opts.Delimiter != 0 || !datafile.StartsAsJSON(text)):
 		csv := datafile.CSVOptions{Delimiter: s.opts.Delimiter, Required: s.opts.Key.fields, Numbers: s.opts.Numbers, KeepTotals: s.opts.KeepTotals, KeepHeaders: s.opts.KeepHeaders}
 		csv.DecimalPoint = s.opts.DecimalPoint

@@ -75,7 +75,7 @@ func (d *delimiter) UnmarshalText(text []byte) error {
 }
 
 func (*ImportCmd) Help() string {
-	return display.Help(`Reads {"key", "value"} and {"key", "doc"} objects, or with --key a CSV or any JSON objects. `+
+	return display.Help(`Reads {"key", "value"} and {"key", "doc"} objects or a CSV that depot wrote, or with --key any CSV or any JSON objects. `+
 		"It replaces nothing: a value that its key already has is skipped, "+
 		"and a different one becomes a sibling, or a conflict. So after an interruption, however long, run it again.",
 		"depot import records.jsonl.gz",
@@ -142,7 +142,7 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 		stopped = "nothing was written. The trial stopped, as an import would"
 	}
 	switch {
-	case errors.Is(err, bulk.ErrNumbersInJSON):
+	case errors.Is(err, bulk.ErrNumbersInJSON), errors.Is(err, bulk.ErrSheetHasKeys):
 		return &exit.Failure{Err: err, Code: exit.Usage}
 	case errors.Is(err, bulk.ErrBehind) && !errors.Is(err, client.ErrOutcomeUnknown):
 		const try = "again once depot status shows that it has caught up; or --allow-behind, if no other depot has these records"

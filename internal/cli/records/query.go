@@ -29,6 +29,7 @@ type QueryCmd struct {
 	// Scan answers with no index. It is off since it reads every document, which took 10 µs each. Turn it on for a
 	// question that is asked once. See journal/indexes.md.
 	Scan bool `help:"Read every document if no index is ready."`
+	CSV  bool `help:"Print CSV, for a spreadsheet."`
 	contexts
 	target.Remote
 }
@@ -39,7 +40,7 @@ func (*QueryCmd) Help() string {
 		`depot query --prefix part/ '{"/batch": "B0042"}'`,
 		`depot query --prefix part/ '{"/due": {"$lt": "2027-02-01"}}' --fields /due,/wagon`,
 		`depot query --prefix order/ '{"/status": "done", "/_seal": {"$exists": false}}'`,
-		"depot query --prefix stock/ --group /part --sum /count")
+		"depot query --prefix stock/ --group /part --sum /count --csv")
 }
 
 func (c *QueryCmd) counts() bool { return c.Count || c.Group != nil || c.Sum != nil }
@@ -47,8 +48,10 @@ func (c *QueryCmd) counts() bool { return c.Count || c.Group != nil || c.Sum != 
 func (c *QueryCmd) Validate() error {
 	if c.counts() && (len(c.Fields) > 0 || c.Limit > 0 || c.Reverse) {
 		return errors.New("--fields, --limit and --reverse are for a list of documents, and not for --count, --group or --sum")
+	} else if c.CSV && c.JSON {
+		return errors.New("give only one of --csv and --json")
 	}
-	return nil
+	return checkColumns(c.Fields)
 }
 
 func (c *QueryCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.Client) error {
@@ -61,6 +64,10 @@ func (c *QueryCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client.
 		PageSize: int(min(cmp.Or(c.Limit, listPage), listPage)), NoContexts: c.NoContexts || !c.JSON,
 	}
 	switch {
+	case c.CSV && c.counts():
+		err = c.totalsAsCSV(ctx, t, depot, search)
+	case c.CSV:
+		err = c.listAsCSV(ctx, t, depot, search)
 	case c.Sum != nil:
 		err = c.sum(ctx, t, depot, search)
 	case c.Group != nil:

@@ -36,9 +36,20 @@ func (c *QueryCmd) sum(ctx context.Context, t *terminal.Terminal, depot *client.
 
 // totals returns what a query that counts asks for. With no --group that is one total, which has no value.
 func (c *QueryCmd) totals(ctx context.Context, depot *client.Client, search client.Search) ([]client.GroupTotal, error) {
-	if c.Group != nil {
+	switch {
+	case c.Group != nil && c.Sum != nil:
 		return depot.Sums(ctx, search, *c.Sum, *c.Group)
+	case c.Sum != nil:
+		total, err := depot.Sum(ctx, search, *c.Sum)
+		return []client.GroupTotal{{Total: total}}, err
+	case c.Group == nil:
+		n, err := depot.Count(ctx, search)
+		return []client.GroupTotal{{Total: client.Total{Count: n}}}, err
 	}
-	total, err := depot.Sum(ctx, search, *c.Sum)
-	return []client.GroupTotal{{Total: total}}, err
+	groups, err := depot.Groups(ctx, search, *c.Group)
+	totals := make([]client.GroupTotal, len(groups))
+	for i, g := range groups {
+		totals[i].Value, totals[i].Count = g.Value, g.Count
+	}
+	return totals, err
 }

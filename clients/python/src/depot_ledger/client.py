@@ -174,6 +174,19 @@ class Client(EraseCalls, FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoC
         parts = self._parts(prefix=prefix, where=where, scan=scan, index=index, sum=checked_path("of", of), group=checked_path("by", by))
         return add_totals(group for part in parts for group in part["groups"])
 
+    def csv(
+        self, prefix: str = "", where: Json | None = None, *, fields: Iterable[str] | None = None, count: bool = False,
+        by: str = "", of: str = "", reverse: bool = False, scan: bool = False, index: str = "",
+    ) -> bytes:
+        """Returns a whole answer as a file for a spreadsheet, in which no text is taken for a formula, a number or a date.
+
+        It has a row for each document and a column for each of ``fields``, or else the totals of :meth:`count`, :meth:`groups`,
+        :meth:`sum` or :meth:`sums`. Those come only once the replica has them all, so a long scan may need a longer timeout.
+        """
+        shape = {"fields": None if fields is None else path_list(fields), "count": count, "group": by, "sum": of, "reverse": reverse}
+        query = {"prefix": prefix, "where": where, "scan": scan, "index": index, "format": "csv", **shape}
+        return bytes(self._transport.call("POST", QUERY_PATH, encode(query), parse=bytes)[0])
+
     def create_index(self, name: str, fields: Iterable[str], *, prefix: str = "") -> Index:
         """Declares an index, which every replica then builds. It needs admin rights, and may be repeated."""
         return parse_index(self._transport.call("PUT", named_path("indexes", name), encode({"prefix": prefix, "fields": path_list(fields)}))[0])
