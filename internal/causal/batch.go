@@ -2,6 +2,8 @@ package causal
 
 import (
 	"iter"
+	"math"
+	"math/bits"
 	"slices"
 
 	"depotledger.example/depot/internal/codec"
@@ -106,6 +108,18 @@ func BatchKeys(data []byte, keys *codec.Texts) iter.Seq[string] {
 			r.Bytes()
 		}
 	}
+}
+
+// OnlyKeyAt returns a place in b's encoding that holds its key, if it has one edit. It returns zero otherwise,
+// or if it cannot tell without parsing.
+func (b *Batch) OnlyKeyAt(encoded []byte) uint16 {
+	e := &b.Edits[0]
+	end := len(encoded) - len(e.Value) - (bits.Len(uint(len(e.Value))|1)+6)/7
+	at := end - len(e.Key)
+	if len(b.Edits) > 1 || at <= 0 || at > math.MaxUint16 || string(encoded[at:end]) != e.Key { // a length may have needless bytes
+		return 0
+	}
+	return uint16(at)
 }
 
 // Reset empties b. It keeps the memory of a few edits for Parse and AddEdit, and none that it only aliased.

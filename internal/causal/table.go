@@ -13,10 +13,23 @@ type tableSlot[T any] struct {
 	value  T
 }
 
+// tableHash gives the first slot that an origin may be in.
+func tableHash(o Origin) uint64 {
+	const spread = 0x9e3779b97f4a7c15
+	return uint64(o^o>>32) * spread >> 32
+}
+
+// Home returns where a lookup of o begins, for package prefetch. It is nil if the table is empty.
+func (t *Table[T]) Home(o Origin) *tableSlot[T] {
+	if len(t.slots) == 0 {
+		return nil
+	}
+	return &t.slots[tableHash(o)&uint64(len(t.slots)-1)]
+}
+
 // slot returns the one that has o, or the empty one that would. There must be some.
 func (t *Table[T]) slot(o Origin) *tableSlot[T] {
-	const spread = 0x9e3779b97f4a7c15
-	for i := uint64(o^o>>32) * spread >> 32; ; i++ {
+	for i := tableHash(o); ; i++ {
 		if s := &t.slots[i&uint64(len(t.slots)-1)]; s.origin == o || !s.used {
 			return s
 		}
@@ -33,7 +46,7 @@ func (t *Table[T]) Get(o Origin) (value T) {
 
 // At returns the place of an origin's value, and makes one if there is none. That lasts until the next call.
 func (t *Table[T]) At(o Origin) *T {
-	if t.used >= len(t.slots)*5/8 {
+	if t.used >= len(t.slots)/2 { // a lookup that must go on to a second slot is a branch guessed wrong
 		t.grow()
 	}
 	s := t.slot(o)

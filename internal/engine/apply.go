@@ -7,6 +7,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/remaking"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/storage/disk"
@@ -39,8 +40,16 @@ func (eng *Engine) newGroup() *group {
 	return g
 }
 
-// OnBatch sets the one function that is shown each batch as it is applied, with the write lock.
-func (eng *Engine) OnBatch(note func(*causal.Batch)) { eng.onBatch.Store(&note) }
+// A BatchObserver is called with the write lock.
+type BatchObserver interface {
+	// Note is shown each batch as it is applied.
+	Note(*causal.Batch)
+	// Prefetch is shown most edits a little earlier, and changes nothing.
+	Prefetch(*causal.Edit)
+}
+
+// OnBatch sets the one observer.
+func (eng *Engine) OnBatch(o BatchObserver) { eng.onBatch.Store(&o) }
 
 // add delivers a Ready batch. Only this replica's own writes have a note.
 func (g *group) add(b *causal.Batch, form *packed.Batch, note []byte) {
@@ -49,6 +58,7 @@ func (g *group) add(b *causal.Batch, form *packed.Batch, note []byte) {
 	}
 	entry := wal.Entry{First: b.First, Edits: len(b.Edits), Batch: form.Plain, Hash: b.Hash}
 	entry.Packed, entry.Book, entry.Follows, entry.Terms = form.Bytes, form.Book, b.Follows, b.BriefTerms()
+	entry.KeyAt = b.OnlyKeyAt(form.Plain)
 	own, reserved := b.First.Origin.Member() == g.eng.opts.Member, roster.Reserved(b.Edits[0].Key)
 	entry.Binding = own && reserved && !b.Edits[0].LeavesNoRecord() && !strings.HasPrefix(b.Edits[0].Key, roster.EdgePrefix)
 	if !own && !reserved {
@@ -71,8 +81,8 @@ func (g *group) add(b *causal.Batch, form *packed.Batch, note []byte) {
 			g.retires = append(g.retires, retirement)
 		}
 	}
-	if note := g.eng.onBatch.Load(); note != nil {
-		(*note)(b)
+	if observer := g.eng.onBatch.Load(); observer != nil {
+		(*observer).Note(b)
 	}
 	head := causal.Head{Dot: b.Last(), Digest: b.Hash}
 	*g.eng.history.tips.At(head.Origin) = tip{head.Counter, head.Digest}
@@ -149,6 +159,9 @@ func (g *group) commit() (position uint64) {
 		g.eng.reservedEdits.Add(1) // before the clock says so
 	}
 	g.eng.mu.Lock()
+	for i := range g.entries {
+		prefetch.Of(g.eng.clock.counters.Home(g.entries[i].First.Origin))
+	}
 	position = g.eng.log.Append(g.entries...)
 	g.publish()
 	g.eng.mu.Unlock()

@@ -166,7 +166,7 @@ type Engine struct {
 	retained   sync.Map                     // a log position for each Subscription that has asked
 	onUnlogged atomic.Pointer[func(Unlogged)]
 	previewer  atomic.Pointer[Previewer]
-	onBatch    atomic.Pointer[func(*causal.Batch)]
+	onBatch    atomic.Pointer[BatchObserver]
 	sent       atomic.Pointer[causal.Clock] // nil until SetSent
 
 	heads   Heads

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -30,6 +31,16 @@ type Event struct {
 	Reset []store.Range
 	// Repaired says that no batch was missed: the keys in Reset were damaged, and can now be read.
 	Repaired bool
+
+	keyAt uint16 // as in a wal.Entry
+}
+
+// MayEdit reports whether the event may be a batch that edits a key with some prefix. It parses nothing.
+func (e *Event) MayEdit(prefix []byte) bool {
+	if e.keyAt > 0 {
+		return bytes.HasPrefix(e.Batch[e.keyAt:], prefix)
+	}
+	return e.Batch != nil && bytes.Contains(e.Batch, prefix)
 }
 
 // A Subscription follows every change to the records. It is a cursor into the log, so a slow one costs
@@ -173,7 +184,7 @@ func (s *Subscription) next(until uint64, room []Event, read func(until uint64) 
 		if events[i].Position = entries[i].Position; entries[i].Hole() {
 			events[i].Reset = []store.Range{{}}
 		} else {
-			events[i].Batch = entries[i].Batch
+			events[i].Batch, events[i].keyAt = entries[i].Batch, entries[i].KeyAt
 		}
 	}
 	return events, nil

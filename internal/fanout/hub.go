@@ -121,6 +121,9 @@ func (h *Hub[T, M]) Join(ctx context.Context, prefixes []string, own Reader[T, M
 	return f, nil
 }
 
+// SharedPrefix returns one of every key that any follower wants. Only the hub's own reader may call it, as it advances.
+func (h *Hub[T, M]) SharedPrefix() string { return h.index.shared }
+
 // Take empties the follower's queue.
 func (f *Follower[T, M]) Take() Delivery[T, M] {
 	f.hub.mu.Lock()

@@ -76,6 +76,7 @@ func (c *census) walk(eng *engine.Engine, step func(from string) (tally, error),
 		if stepped.Send(); !more || !signal.Sleep(eng.Context(), censusRest) {
 			return
 		}
+		eng.Options().Budget.AwaitLull(censusRest, 0)
 	}
 }
 

@@ -7,7 +7,7 @@ package prefetch
 
 import "unsafe"
 
-// Of fetches the start of what p points to.
+// Of fetches the start of what p points to. p may be nil.
 func Of[T any](p *T) { lines(unsafe.Pointer(p), 1) }
 
 // All fetches the items of a slice, which should be no more than some kilobytes.

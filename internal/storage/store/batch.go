@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/storage/sstable"
 	"depotledger.example/depot/internal/storage/wide"
 )
@@ -101,6 +102,9 @@ func (b *Batch) RaiseWatermark(w causal.Clock) { b.watermark = append(b.watermar
 func (b *Batch) Commit(position uint64) {
 	s := b.store
 	s.mu.Lock()
+	for i := range b.heads {
+		prefetch.Of(s.heads.latest.Home(b.heads[i].Origin))
+	}
 	s.dead.cut(b.entries)
 	s.feedTaps(b.entries)
 	b.applied(position, s.tree.Apply(b.entries))

@@ -11,29 +11,43 @@ import (
 type Run struct{ After, Last uint64 }
 
 // An originLog is what the log has of one origin, in both streams and in memory.
+// Its newest run has no memory of its own, since every edit extends that.
 type originLog struct {
-	runs []Run // in order, with a hole between each two
 	// last is its highest counter so far, and position is at or after that entry's. Both outlast a drop.
 	last, position uint64
+	newest         uint64 // how many edits the run that ends at last has; zero if there are no runs
+	earlier        []Run  // in order, with a hole after each
 }
 
 func (o *originLog) add(r Run, position uint64) {
-	if n := len(o.runs); n > 0 && r.After <= o.last {
-		o.runs[n-1].Last = max(o.last, r.Last)
-	} else if r.Last > o.last {
-		o.runs = append(o.runs, r)
+	switch {
+	case r.Last <= o.last:
+	case o.newest > 0 && r.After <= o.last:
+		o.newest += r.Last - o.last
+	default:
+		o.earlier, o.newest = o.appendNewest(o.earlier), r.Last-r.After
 	}
 	o.last, o.position = max(o.last, r.Last), max(o.position, position)
 }
 
+// appendNewest appends the newest run, if there is one.
+func (o originLog) appendNewest(runs []Run) []Run {
+	if o.newest == 0 {
+		return runs
+	}
+	return append(runs, Run{o.last - o.newest, o.last})
+}
+
 func (o originLog) holds(counter uint64) bool {
-	return slices.ContainsFunc(o.runs, func(r Run) bool { return r.After < counter && counter <= r.Last })
+	return counter <= o.last && o.last-counter < o.newest ||
+		slices.ContainsFunc(o.earlier, func(r Run) bool { return r.After < counter && counter <= r.Last })
 }
 
 // dropThrough forgets the edits up to and including a counter.
 func (o *originLog) dropThrough(counter uint64) {
-	if o.runs = slices.DeleteFunc(o.runs, func(r Run) bool { return r.Last <= counter }); len(o.runs) > 0 {
-		o.runs[0].After = max(o.runs[0].After, counter)
+	o.newest = min(o.newest, o.last-min(counter, o.last))
+	if o.earlier = slices.DeleteFunc(o.earlier, func(r Run) bool { return r.Last <= counter }); len(o.earlier) > 0 {
+		o.earlier[0].After = max(o.earlier[0].After, counter)
 	}
 }
 
@@ -49,8 +63,8 @@ func (l *Log) Held() map[causal.Origin][]Run {
 	}
 	held, runs := make(map[causal.Origin][]Run, origins), make([]Run, 0, origins)
 	for origin, o := range l.origins.All {
-		if first := len(runs); len(o.runs) > 0 {
-			runs = append(runs, o.runs...)
+		if first := len(runs); o.newest > 0 {
+			runs = o.appendNewest(append(runs, o.earlier...))
 			held[origin] = slices.Clip(runs[first:])
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/packed"
+	"depotledger.example/depot/internal/prefetch"
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
 	"depotledger.example/depot/internal/storage/vfs"
@@ -64,6 +65,8 @@ type Entry struct {
 	// Binding is set for Append, on an own entry that the replica acts on even before it is synced, as it does on a
 	// ban. A read-only start must not hold that back, so it is synced alone, and is never noted as pending.
 	Binding bool
+	// KeyAt, unless it is zero, is where in Batch the key of its only edit lies. It is not stored.
+	KeyAt uint16
 	// Terms may be set for Append, to the batch's, for Cursor.Skim.
 	Terms causal.BriefTerms
 	// Sealed is the caller's note of when it made the entry, for Options.BeforeWrite. It is not stored.
@@ -285,6 +288,9 @@ func (l *Log) closeFiles() error { return errors.Join(l.window.close(), l.own.cl
 func (l *Log) Append(entries ...Entry) uint64 {
 	const prefetchEntries = 8
 	l.mu.Lock()
+	for i := range entries {
+		prefetch.Of(l.origins.Home(entries[i].First.Origin))
+	}
 	for i, e := range entries {
 		if l.head++; i%prefetchEntries == 0 {
 			l.tail.prefetchRoom(2 * prefetchEntries)

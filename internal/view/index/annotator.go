@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/prefetch"
 )
 
 // tuning says how references are announced and kept. No answer depends on it, and only tests use another than usualTuning.
@@ -25,7 +26,7 @@ var usualTuning = tuning{spread: 2 * time.Second, editsPerOrigin: 8}
 const referenceOriginsMax = 16 << 10
 
 // An Annotator gives terms to the edits of an origin. It is a kv.Annotator.
-// Note and Seal need the lock that puts the origin's replica's edits in order.
+// Prefetch, Note and Seal need the lock that puts the origin's replica's edits in order.
 //
 // It has a window of its own, since the indexes may be far behind the log. If an origin's terms depended on those,
 // then indexes that had once fallen behind everywhere would get no terms with which to catch up.
@@ -88,6 +89,13 @@ func (a *Annotator) Note(b *causal.Batch) {
 				a.announced, a.announcedAfter = time.Now(), a.window.listed
 			}
 		}
+	}
+}
+
+// Prefetch fetches what Note will look up for an edit.
+func (a *Annotator) Prefetch(e *causal.Edit) {
+	if w := &a.window; len(w.buckets) > 0 && w.catalog.mayChange(e) {
+		prefetch.Of(w.bucket(hashKey(e.Key)))
 	}
 }
 

@@ -112,7 +112,7 @@ func Open(eng *engine.Engine, db *kv.DB, logger *slog.Logger) *Set {
 		s.noteInstall(u.At.Position, u.Tables)
 	})
 	eng.SetPreviewer(s)
-	eng.OnBatch(s.annotator.Note)
+	eng.OnBatch(s.annotator)
 	db.SetAnnotator(s.annotator)
 	s.worker.Go(s.run)
 	return s

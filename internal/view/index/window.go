@@ -275,7 +275,8 @@ func (w *window) link(hash uint32, dot causal.Dot) {
 // grow adds a place to a ring that is not full yet.
 func (w *window) grow() {
 	if len(w.ring) == windowEditsMin { // or growing would copy it again and again, with the write lock
-		w.ring = slices.Grow(w.ring, w.capacity-len(w.ring))
+		// slices.Grow would touch all of it, and fresh pages can stop a virtual machine for a tenth of a second.
+		w.ring = append(make([]listedEdit, 0, w.capacity), w.ring...)
 	}
 	if w.ring = append(w.ring, listedEdit{}); min(2*len(w.ring), bucketsMax) <= len(w.buckets) {
 		return

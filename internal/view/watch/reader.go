@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -19,6 +18,8 @@ const (
 	watchPause = 2 * time.Millisecond
 	// A stretch of the log ends after about so many entries, or wanted keys: some milliseconds' work.
 	watchEntriesMax, watchKeysMax = 16 << 10, 1 << 10
+	// roomEvents is as many as the log gives at once.
+	roomEvents = 1024
 )
 
 // errSkipped says that keys may have changed with no batch in the log to say so.
@@ -41,8 +42,17 @@ func (e edited) Memory() int { return 24 + len(e.key) }
 type reader struct {
 	ws     *Watches
 	events *engine.Subscription
-	prefix []byte      // of all the wanted keys, so that a batch without it need not be parsed
-	pace   budget.Pace // zero for the hub, which all the others wait for
+	prefix []byte         // of all the wanted keys, so that a batch without it need not be parsed
+	pace   budget.Pace    // zero for the hub, which all the others wait for
+	room   []engine.Event // nil, but for the hub
+}
+
+// A hubReader is the hub's, whose prefix changes as watchers come and go.
+type hubReader struct{ reader }
+
+func (r *hubReader) Advance(ctx context.Context, wanted func(key string) bool, take func(edited)) (atEnd bool, _ error) {
+	r.prefix = append(r.prefix[:0], r.ws.hub.SharedPrefix()...)
+	return r.reader.Advance(ctx, wanted, take)
 }
 
 func (r *reader) At() position { return position(r.events.Passed()) }
@@ -62,16 +72,17 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 	}
 	var texts codec.Texts
 	for keys := 0; keys < watchKeysMax; {
-		events, err := r.events.NextUntil(until, nil)
+		events, err := r.events.NextUntil(until, r.room)
 		if err != nil || len(events) == 0 {
 			return until == end, err
 		}
 		r.pace.Yield()
 		r.ws.entriesRead.Add(int64(len(events)))
-		for _, event := range events {
+		for i := range events {
+			event := &events[i]
 			if event.Reset != nil && !event.Repaired {
 				return false, errSkipped
-			} else if event.Batch == nil || !bytes.Contains(event.Batch, r.prefix) {
+			} else if !event.MayEdit(r.prefix) {
 				continue
 			}
 			for key := range causal.BatchKeys(event.Batch, &texts) {
@@ -81,6 +92,7 @@ func (r *reader) Advance(_ context.Context, wanted func(key string) bool, take f
 				}
 			}
 		}
+		clear(events) // which would keep the log's buffers alive
 	}
 	return false, nil
 }

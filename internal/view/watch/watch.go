@@ -86,7 +86,7 @@ type Watches struct {
 func New(eng *engine.Engine, db *kv.DB) *Watches {
 	ws := &Watches{eng: eng, db: db, readers: semaphore.NewWeighted(readersMax)}
 	open := func(_ context.Context, from position) (fanout.Reader[edited, position], error) {
-		return &reader{ws: ws, events: eng.SubscribeAfter(uint64(from))}, nil
+		return &hubReader{reader{ws: ws, events: eng.SubscribeAfter(uint64(from)), room: make([]engine.Event, roomEvents)}}, nil
 	}
 	ws.hub = fanout.New(fanout.Options[edited, position]{Open: open, QueueBytes: queueBytesMax})
 	return ws

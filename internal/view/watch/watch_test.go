@@ -254,3 +254,27 @@ func TestAStateDeltaResetsEveryWatchAtTheHub(t *testing.T) {
 		}
 	})
 }
+
+// The hub passes over the batches that lack what all its watchers' prefixes share, which changes as they come and go.
+func TestTheHubMissesNothingAsPrefixesComeAndGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDepot(t, 1)
+		prefixes, open := []string{"w/a/1", "w/a/2", "w/b", "x", "w/a"}, map[string]*watch.Watcher{}
+		for step, changed := range []int{0, 1, 2, 3, 0, 3, 2, 4, 1, 3, 4} {
+			if prefix := prefixes[changed]; open[prefix] == nil {
+				open[prefix] = atTheHub(d, prefix)
+			} else {
+				open[prefix].Close()
+				delete(open, prefix)
+			}
+			var keys []string
+			for _, prefix := range prefixes {
+				keys = append(keys, fmt.Sprintf("%s/%d", prefix, step))
+				d.Put(keys[len(keys)-1], "w/a/1 w/b x", causal.Context{})
+			}
+			for prefix, w := range open {
+				wantKeys(d, w, slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !strings.HasPrefix(key, prefix) })...)
+			}
+		}
+	})
+}
