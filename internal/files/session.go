@@ -106,6 +106,8 @@ func (c *session) sendPaced(data []byte) error {
 		} else {
 			select {
 			case <-c.acked:
+			case <-c.inbox: // the other end has given up, and while its word waited here no end of the call would be read
+				c.hangUp()
 			case <-c.ctx.Done():
 			}
 		}

@@ -301,6 +301,26 @@ func TestAuthorsKeepTheirCopiesWhileAKeeperIsAwayOrFull(t *testing.T) {
 	}
 }
 
+// The keeper's refusal and its hanging up race, so the story is told for several files.
+func TestAFileLeavesThoughItsKeeperGaveUpPartWay(t *testing.T) {
+	inYard(t, func(y yard) {
+		y.Must(declare(y.a.Node(), 1, y.a))
+		y.Converge()
+		y.Net.Shape(y.c, y.a, 10*time.Millisecond, piece)
+		for i := range 4 {
+			before := y.a.Status().FileBytesReceived
+			f := y.save(y.c, fmt.Sprint("wagon/", i), 6*piece)
+			y.Await("a piece", 60, func() bool { return y.a.Status().FileBytesReceived > before })
+			y.a.Disk.SetCapacity(y.a.Disk.Used() + piece)
+			y.Rounds(10)
+			y.is(f, shelf.Unsent, y.c)
+			y.a.Disk.SetCapacity(sim.Roomy)
+			y.await(f, shelf.Kept, 90, y.a)
+			y.await(f, shelf.Cached, 30, y.c)
+		}
+	})
+}
+
 func TestASiteThatIsShortOfRoomDropsItsCacheAndRefusesFilesLongBeforeEdits(t *testing.T) {
 	inYard(t, func(y yard) {
 		cached := y.kept("wagon/0", piece)
