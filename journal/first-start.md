@@ -36,6 +36,12 @@ One member that knows of an earlier debut, or has heard the member answer, is a 
 A restart in the seconds between the debut and the first answer loses the proof, and the member waits as before. So does every new member once half of all the members that there have ever been are removed.
 A replaced disk of a member that once joined polls once more after its copy, which can take a minute among 600.
 
+## Retries
+
+A member that has lost the proof also doubts retries for eleven minutes, as a replaced disk does. A recorded run met that, and its judge took the `outcome_unknown` for a broken promise.
+The judge was wrong. Take an image of the disk at that restart, let the member answer and take a write while it is cut off, and put the image back: the disk and every witness's record are then as they were after the restart alone.
+`TestANewMemberThatRestartsAfterItsDebutDoubtsRetries` plays both. To trust the disk would spare the first some refusals, and would make the second's write again. So the judge now excuses just this case: a member that has joined, and was restarted before its first answer.
+
 ## A replaced disk
 
 It still waits for everyone. Its status has `awaits` and `awaits_since`, and `depot member excuse` takes names out of that wait.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/causal"
+	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/sim"
 )
 
@@ -121,6 +122,40 @@ func TestADiskThatHasServedIsNeverTakenForANewOne(t *testing.T) {
 				m.joiner.Start()
 				staysSyncing(c, m.joiner)
 				check(c, slices.Contains(m.joiner.Status().Awaits, a.Name), "it awaits %v", m.joiner.Status().Awaits)
+			})
+		})
+	}
+}
+
+// The two scenes leave the new member's disk as it was at its restart, and its peers with the same debut on record.
+// So it cannot tell the first, in which nothing can have been forgotten, from the second.
+func TestANewMemberThatRestartsAfterItsDebutDoubtsRetries(t *testing.T) {
+	t.Parallel()
+	for name, answers := range map[string]bool{"it has never answered": false, "it has, and was rolled back": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sim.Config{Members: 4}, func(c *sim.Cluster) {
+				settle(c)
+				c.Members[2].PowerCut()
+				c.Members[3].PowerCut()
+				joiner := c.Join(c.Members[0])
+				staysSyncing(c, joiner)
+				waiting := joiner.Disk.Image()
+				if c.Members[2].Start(); answers {
+					c.Await("it to answer", sim.ConvergeRounds, joiner.Node().Ready)
+					c.Partition(joiner)
+					_, err := keyedWrite(c, joiner, "17", []byte("booked"))
+					c.Must(err)
+				}
+				joiner.PowerCut()
+				joiner.RollBack(waiting)
+				c.Heal()
+				c.Members[3].Start()
+				joiner.Start()
+				c.Await("it to answer", sim.ConvergeRounds, joiner.Node().Ready)
+				_, err := keyedWrite(c, joiner, "17", []byte("booked"))
+				wantError(c, "the keyed write", err, replica.ErrOutcomeUnknown)
+				check(c, has(joiner, "retries_in_doubt"), "it does not say why")
 			})
 		})
 	}

@@ -38,8 +38,10 @@ func resync(h *hand, m *rig.Member) {
 	heal()
 	for range 5 {
 		if h.sleep(600, 1500); h.oneIn(3) {
+			end := h.note("kill", m, "while it resyncs")
 			h.c.Kill(m)
 			h.c.Start(m)
+			end()
 		} else {
 			mend := h.c.Net.Cut(false, m.Name)
 			h.sleep(200, 200)

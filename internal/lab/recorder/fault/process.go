@@ -22,6 +22,7 @@ func (h *hand) comeBack(m *rig.Member) {
 	h.c.Start(m)
 	if h.oneIn(4) {
 		h.sleep(10, 500)
+		defer h.note("kill", m, "while it catches up")()
 		h.c.Kill(m)
 		h.c.Start(m)
 	}

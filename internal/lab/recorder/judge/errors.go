@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -165,9 +166,32 @@ func (j *Judge) mayHaveForgotten(e *record.Entry) bool {
 		return true
 	}
 	life := j.lives[e.Life]
-	replaced := answered == 0 && life.last != nil && e.Start-life.born.End < 2*retryMemory.Microseconds()
-	if replaced {
+	switch {
+	case answered != 0 || e.Start-life.born.End >= 2*retryMemory.Microseconds():
+		return false
+	case life.last != nil:
 		j.Counts["excused unknown outcomes at a member whose disk was replaced"]++
+	case j.lostItsDebut(life):
+		j.Counts["excused unknown outcomes at a new member that was restarted before it answered"]++
+	default:
+		return false
 	}
-	return replaced
+	return true
+}
+
+// lostItsDebut says whether a member that has joined began again before its first answer. Neither it nor its peers can
+// tell that from a disk that has answered, and has been rolled back. See journal/first-start.md.
+func (j *Judge) lostItsDebut(life *diskLife) bool {
+	if life.born.What != "join" {
+		return false
+	}
+	first := slices.IndexFunc(j.entries, func(e *record.Entry) bool {
+		return e.Life == life.born.Life && e.Code == "" && (e.Kind == record.KindRead || e.Kind == record.KindWrite)
+	})
+	wait := &record.Entry{Member: life.born.Member, Start: life.born.End, End: math.MaxInt64}
+	if first >= 0 {
+		wait.End = j.entries[first].End
+	}
+	return j.metGap(wait) ||
+		j.happened(wait, wait.Member, wait.Start, "kill", "killall", "restart", "power", "powerall", "eio", "readerr")
 }

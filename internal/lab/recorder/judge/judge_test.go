@@ -518,6 +518,14 @@ var stories = map[string]func(s *story){
 		e := s.write("a", put("k", "x", nil))
 		e.Status, e.Code = 500, "outcome_unknown"
 	},
+	"error-outcome_unknown/new-member": func(s *story) {
+		s.disk("d", "join", 0)
+		s.event(record.KindFault, or(s, "kill", "cut"), "d")
+		s.get("d", "k=")
+		s.event(record.KindFault, "kill", "d") // which excuses nothing, since it has answered
+		e := s.write("d", put("k", "x", nil))
+		e.Status, e.Code = 500, "outcome_unknown"
+	},
 	"died": func(s *story) {
 		s.log(&record.Entry{Kind: or(s, record.KindFault, record.KindProblem), What: "died", Member: "a", Promise: "B16"})
 	},
