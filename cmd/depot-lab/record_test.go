@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -15,20 +14,19 @@ func TestARecordedRunKeepsTheListedPromises(t *testing.T) {
 }
 
 func TestARecordedRunKeepsThemThroughLostDisksAndExpiry(t *testing.T) {
-	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=8", "--rate=500", "--duration=30s",
-		"--no-files") // which meet lost disks and expiry in the run of the history
+	recordBriefly(t, "--seed=1", "--faults=plain,oneway,wipe,copy,expire", "--members=8", "--rate=500", "--duration=30s")
 }
 
 func TestARecordedRunKeepsRolesAndSchemas(t *testing.T) {
-	report := recordBriefly(t, "--seed=1", "--faults=role,schema,kill,edgemove", "--members=3", "--rate=200", "--duration=15s",
-		"--no-files")
+	report := recordBriefly(t, "--seed=1", "--faults=role,schema,kill,edgemove", "--members=3", "--rate=200", "--duration=15s")
 	wantCounts(t, report, "permissions allowed", "permissions denied", "patches taken before a schema arrived", "invalid")
 }
 
 func TestARecordedRunFindsEveryEditInTheHistory(t *testing.T) {
 	report := recordBriefly(t, "--seed=2", "--faults=plain,wipe,expire",
 		"--members=4", "--archives=2", "--rate=200", "--duration=15s")
-	wantCounts(t, report, "edits owed by the history", "edits listed by the history")
+	wantCounts(t, report, "edits owed by the history", "edits listed by the history",
+		"(crews' edits kept by an undo)", "(script's edits undone)")
 }
 
 // recordBriefly makes a run. Its rounds are too short for cores that are shared, so agreement that takes over 20 is
@@ -55,10 +53,8 @@ func recordBriefly(t *testing.T, flags ...string) string {
 		"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed",
 		"matches in conflict", "queries compared with a scan", "conditions met in batches", "reads of many keys", "pages backwards",
 		"writes with $max or $min", "writes at edges", "edges compared with a member", "pushes refused",
+		"(files read back)", "(seals read back)",
 	)
-	if !slices.Contains(flags, "--no-files") {
-		wantCounts(t, report.String(), "(files read back)")
-	}
 	return report.String()
 }
 

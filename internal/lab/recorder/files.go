@@ -9,9 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
-	"depotledger.example/depot/internal/lab/recorder/record"
 	"depotledger.example/depot/internal/lab/recorder/rig"
 )
 
@@ -49,14 +47,9 @@ func (f *file) bytes() []byte {
 type fileLoad struct {
 	*run
 	keepers []string // as last declared
-	since   int      // how many entries the record had at the last survey
 
 	mu    sync.Mutex
 	files []*file
-}
-
-func (l *fileLoad) count(what string) {
-	l.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "(" + what + ")"})
 }
 
 // declare makes every staying member a keeper, unless the cluster has yet to be raised. It reports whether that is news.
@@ -78,19 +71,17 @@ func (l *fileLoad) declare() (changed bool) {
 
 // work is the load of one phase.
 func (l *fileLoad) work(stopped func() bool) {
-	members := l.c.Members()
-	rig.Each(len(members), func(i int) {
-		rng := rand.New(rand.NewPCG(l.opt.Seed, uint64(l.surveys<<16+i)))
-		for m := members[i]; l.keepers != nil && !stopped(); time.Sleep(time.Duration(rng.ExpFloat64() * float64(fileGap))) {
-			switch f, crowded := l.pick(rng); {
-			case m.Idle.Load():
-			case f != nil && rng.IntN(2) == 0:
-				l.read(m, f, rng.IntN(max(f.size, 1))*rng.IntN(2))
-			case crowded:
-				l.delete(m, f)
-			default:
-				l.save(m, rng)
-			}
+	if l.keepers == nil {
+		return
+	}
+	l.atEachMember(fileStream, fileGap, stopped, func(m *rig.Member, rng *rand.Rand) {
+		switch f, crowded := l.pick(rng); {
+		case f != nil && rng.IntN(2) == 0:
+			l.read(m, f, rng.IntN(max(f.size, 1))*rng.IntN(2))
+		case crowded:
+			l.delete(m, f)
+		default:
+			l.save(m, rng)
 		}
 	})
 }
@@ -197,21 +188,6 @@ func (l *fileLoad) holders() map[string][]string {
 	return holders
 }
 
-// losses returns the members that have lost some records since the last survey, and those that have lost their files too.
-func (l *fileLoad) losses() (records, disks []string) {
-	for _, e := range l.c.Record.Entries()[l.since:] {
-		isMember := slices.ContainsFunc(l.c.Members(), func(m *rig.Member) bool { return m.Name == e.Member })
-		if e.Kind != record.KindLife || !isMember || e.What == "join" {
-			continue
-		}
-		records = append(records, e.Member)
-		if !slices.Contains([]string{"logflip", "logloss", "fileflip", "manifests", "giveup"}, e.What) && !slices.Contains(disks, e.Member) {
-			disks = append(disks, e.Member)
-		}
-	}
-	return records, disks
-}
-
 // mayHaveLostBytes reports whether every disk that is known to have held a file has been destroyed.
 // Once keepers have changed, or a new file has left its author, nothing says which disks those are.
 func (f *file) mayHaveLostBytes(destroyed []string, keepersChanged bool) bool {
@@ -227,14 +203,12 @@ func (f *file) mayHaveLostBytes(destroyed []string, keepersChanged bool) bool {
 
 // check demands of settled members that every file which is owed has its copies, and reads back. It then does what the
 // runbook says of files that are lost, and deletes them.
-func (l *fileLoad) check(lossesPossible bool) {
+func (l *fileLoad) check(lost losses) {
 	if !l.opt.Files { // so no keepers are declared, and no file is saved
 		return
 	}
 	hadKeepers := l.keepers != nil
-	keepersChanged := l.declare()
-	lostRecords, destroyed := l.losses()
-	l.since = len(l.c.Record.Entries())
+	keepersChanged, destroyed := l.declare(), lost.disks
 	if !hadKeepers {
 		return
 	}
@@ -243,7 +217,7 @@ func (l *fileLoad) check(lossesPossible bool) {
 	rig.Within(fileRounds*rig.Round, func() (ok bool) { listed, ok = l.list(members[0]); return ok })
 	owed := slices.DeleteFunc(l.owed(), func(f *file) bool {
 		shown := slices.ContainsFunc(listed, func(item listedFile) bool { return item.Key == f.key() })
-		f.owed = shown || !lossesPossible && (f.holders != nil || !slices.Contains(lostRecords, f.author.Name))
+		f.owed = shown || !lost.possible && (f.holders != nil || !lost.mayHaveTaken(f.author.Name))
 		return !f.owed
 	})
 	rig.Within(fileRounds*rig.Round, func() bool {

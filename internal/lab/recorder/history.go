@@ -28,6 +28,7 @@ type archives struct {
 	// begun is a time of the record, and began of the wall clock, by which each had begun.
 	begun int64
 	began time.Time
+	gaps  []record.Gap // at the last survey
 }
 
 // declareArchives makes the first members archives of every key. It must come while the cluster is settled.
@@ -71,10 +72,11 @@ type historyPage struct {
 }
 
 // surveyHistory records all that the archives have, as one member gives it. The first survey declares them.
-func (r *run) surveyHistory(survey int, pages []*record.Entry) {
+// It reports whether they have every edit since the survey before.
+func (r *run) surveyHistory(survey int, pages []*record.Entry) (archived bool) {
 	if r.archives.members == nil {
 		r.declareArchives()
-		return
+		return false
 	}
 	staying := r.c.Staying()
 	asked := staying[survey%len(staying)]
@@ -91,10 +93,10 @@ func (r *run) surveyHistory(survey int, pages []*record.Entry) {
 	// The declaration has gone with the reserved keys, or its members have.
 	case code == "not_archived" && (r.faults.EverDamaged.Load() || r.archives.allReplaced()):
 		r.declareArchives()
-		return
+		return false
 	case code != "":
 		r.c.Problem("D71", "", "history-refused", asked, "a settled cluster answered "+code)
-		return
+		return false
 	case e.Start > r.archives.begun && !r.archives.allReplaced():
 		r.c.Problem("D72", "", "history-cut-short", asked,
 			"the history begins later than it did, though an archive has kept its disk")
@@ -107,6 +109,9 @@ func (r *run) surveyHistory(survey int, pages []*record.Entry) {
 	if len(e.Gaps) == 0 && !r.faults.EverDamaged.Load() {
 		r.comparePasts(asked, pages)
 	}
+	hasNewGap := slices.ContainsFunc(e.Gaps, func(gap record.Gap) bool { return !slices.Contains(r.archives.gaps, gap) })
+	r.archives.gaps = e.Gaps
+	return !hasNewGap && e.Start <= r.archives.begun
 }
 
 // listHistory returns an entry whose Start is no earlier than the history's beginning, or else the code of a refusal.

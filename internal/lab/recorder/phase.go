@@ -84,13 +84,17 @@ func (r *run) phase(inflict func()) {
 	if r.opt.expires() {
 		go r.noteExpiries(healed.Load)
 	}
-	var files sync.WaitGroup
-	defer files.Wait()
-	files.Go(func() { r.files.work(healed.Load) })
+	var unrecorded sync.WaitGroup
+	defer unrecorded.Wait()
+	unrecorded.Go(func() { r.files.work(healed.Load) })
+	if r.seals != nil {
+		unrecorded.Go(func() { r.seals.work(healed.Load) })
+	}
+	if r.undos != nil {
+		unrecorded.Go(func() { r.undos.work(healed.Load) })
+	}
 	if r.bulk != nil {
-		var bulk sync.WaitGroup
-		defer bulk.Wait()
-		bulk.Go(func() { r.runBulk(healed.Load) })
+		unrecorded.Go(func() { r.runBulk(healed.Load) })
 	}
 	rig.Each(len(workers), func(i int) {
 		w := workers[i]

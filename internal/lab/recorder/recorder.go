@@ -64,9 +64,12 @@ type run struct {
 	pusher   *workload.Pusher
 	bulk     *workload.Bulk
 	files    *fileLoad
-	revoked  string // a token that was revoked before the first survey
+	seals    *sealLoad // nil in an upgrade, since the release before makes no token that may seal
+	undos    *undoLoad // nil without archives
+	revoked  string    // a token that was revoked before the first survey
 	archives archives
 	surveys  int
+	surveyed int    // how many entries the record had at the last of those
 	late     string // the members' statuses, if they have been slow to agree since the last survey
 
 	everDestroyed bool // a member's disk has been replaced
@@ -149,6 +152,12 @@ func begin(opt *Options, rng *rand.Rand) *run {
 	}
 	r := &run{opt: opt, c: c, load: workload.NewLoad(c), clients: map[string]*workload.Client{}}
 	r.faults, r.files = fault.NewInjector(c, r.load, opt.Faults), &fileLoad{run: r}
+	if opt.From == "" {
+		r.seals = newSealLoad(r)
+	}
+	if opt.Archives > 0 {
+		r.undos = newUndoLoad(r)
+	}
 	if opt.Edges > 0 {
 		r.pusher = r.load.NewPusher(opt.Seed)
 	}

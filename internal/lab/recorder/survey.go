@@ -108,14 +108,21 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 		}
 	})
 	r.load.Policies.Survey(s.Survey, members)
-	if r.opt.Archives > 0 {
-		r.surveyHistory(s.Survey, pages[0])
-	}
+	archived := r.opt.Archives > 0 && r.surveyHistory(s.Survey, pages[0])
 	for _, check := range ph.Checks {
 		check()
 	}
 	ph.Checks = nil
-	r.files.check(ph.MayLose.Load() || ph.Operated.Load() && r.faults.EverDamaged.Load())
+	entries := r.c.Record.Entries()
+	lost := r.lossesIn(entries[r.surveyed:], ph.MayLose.Load() || ph.Operated.Load() && r.faults.EverDamaged.Load())
+	r.surveyed = len(entries)
+	if r.seals != nil {
+		r.seals.check(lost)
+	}
+	if r.undos != nil {
+		r.undos.check(lost, archived)
+	}
+	r.files.check(lost)
 }
 
 // queryAll asks each of a member's indexes for all that it has, as documents and as counts. It gives a build 300 rounds.
@@ -165,7 +172,9 @@ func (r *run) checkConflicts(m *rig.Member, pages []*record.Entry, bulkConflicts
 			continue
 		}
 		for _, w := range page.Items {
-			got = append(got, w.Key)
+			if !workload.JudgesItself(w.Key) {
+				got = append(got, w.Key)
+			}
 		}
 		r.c.Record.Add(&record.Entry{Kind: record.KindFault, What: "(conflict list compared)"})
 		if !slices.Equal(want, got) {

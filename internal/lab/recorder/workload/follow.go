@@ -87,7 +87,9 @@ func (f *Follower) stream(p *rig.Process, kind int, id string) string {
 		} else if event["event"] == "change" {
 			var w Listed
 			rig.Must(Decode([]byte(event["data"]), &w))
-			f.change(p, kind, w.item())
+			if !JudgesItself(w.Key) {
+				f.change(p, kind, w.item())
+			}
 		}
 		if event["id"] != "" {
 			id = event["id"]
@@ -117,7 +119,7 @@ func (f *Follower) scan(p *rig.Process, kind int) bool {
 	f.mirrors[kind] = nil
 	f.mu.Unlock()
 	cl, mirror := f.load.NewClient("watcher", 0, nil), map[string]record.Item{}
-	for after, more := "", true; more; {
+	for after, more := AboveBulk, true; more; {
 		e := cl.Page(p, kind == 1, watched[kind], after, 1000)
 		if f.c.Record.Add(e); e.Code != "" {
 			return false
@@ -175,7 +177,7 @@ func Recorded(c record.Change, value any) (_ record.Change, recorded bool) {
 	if value, ok := value.(string); ok {
 		c.Name = nameOf(value)
 	}
-	return c, !strings.HasPrefix(c.Key, BulkPrefix) && !strings.HasPrefix(c.Key, fillerPrefix)
+	return c, !strings.HasPrefix(c.Key, BulkPrefix) && !strings.HasPrefix(c.Key, fillerPrefix) && !JudgesItself(c.Key)
 }
 
 // Report records the mirrors and the feed beside a survey, once the mirrors have had time to match it.

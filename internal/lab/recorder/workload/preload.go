@@ -4,13 +4,22 @@ import (
 	crand "crypto/rand"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"depotledger.example/depot/internal/lab/recorder/rig"
 )
 
-// Keys below this only take up room. They are neither recorded nor read.
+// AboveBulk is below every key whose writes are recorded.
 const AboveBulk = "c"
+
+// SealPrefix and UndoPrefix begin the keys of two loads that judge their own records.
+const SealPrefix, UndoPrefix = "b/seal/", "b/undo/"
+
+// JudgesItself reports whether a key is of one of those.
+func JudgesItself(key string) bool {
+	return strings.HasPrefix(key, SealPrefix) || strings.HasPrefix(key, UndoPrefix)
+}
 
 // Preload writes bulk until there is a dictionary, and then some records that use it.
 func (cl *Client) Preload(megabytes int) {
