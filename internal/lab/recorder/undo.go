@@ -158,6 +158,10 @@ type undoRun struct {
 	err      error
 }
 
+func (r undoRun) predatesArchive() bool {
+	return r.err != nil && strings.Contains(r.err.Error(), "history_gone")
+}
+
 // undo runs the command. If the archive has gaps, it runs it again despite those.
 func (l *undoLoad) undo(m *rig.Member, prefix string) undoRun {
 	p, run := m.Process.Load(), undoRun{left: map[string][]string{}}
@@ -204,12 +208,11 @@ func (l *undoLoad) check(lost losses, archived bool) {
 	if !ok {
 		return
 	}
-	run := l.undo(m, l.prefix)
-	if exact && !rig.Within(fillRounds*rig.Round, func() bool {
-		if run.err != nil || run.changing {
-			run = l.undo(m, l.prefix)
-		}
-		return run.err == nil && !run.changing
+	var run undoRun
+	if !rig.Within(fillRounds*rig.Round, func() bool {
+		run = l.undo(m, l.prefix)
+		// With a gap, a record may differ from the archive's for good. New archives begin later than the script did.
+		return run.err == nil && !(exact && run.changing) || !archived && run.predatesArchive()
 	}) {
 		text := fmt.Sprintf("for %d quiet rounds an undo failed (%v), or found records changing", fillRounds, run.err)
 		l.c.Problem("D80", "", "undo-unfinished", m, text)
