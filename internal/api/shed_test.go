@@ -17,9 +17,10 @@ import (
 // A swamped scheduler has every call shed.
 type swamped struct{}
 
-func (swamped) Begin(string, bool)           {}
-func (swamped) Gather()                      {}
-func (swamped) Backlog(string) time.Duration { return time.Minute }
+func (swamped) Begin(string, bool) time.Duration { return 0 }
+func (swamped) Refuse()                          {}
+func (swamped) Gather()                          {}
+func (swamped) Backlog(string) time.Duration     { return time.Minute }
 
 func TestASmallWriteThatIsShedKeepsItsConnectionAndIsNotMade(t *testing.T) {
 	d := running(t)

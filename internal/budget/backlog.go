@@ -7,6 +7,11 @@ const (
 	backlogMin = 256
 	// drainWindow is how long a backlog is watched for each measure of its speed.
 	drainWindow = 50 * time.Millisecond
+	// amidRefusals is how long calls go on between two bouts of refusals. Both are cheaper in long bouts, but a crew waits for each.
+	// See journal/overload-without-collapse.md.
+	amidRefusals = 8 * Slice
+	// refusalMost is several times what a refusal takes.
+	refusalMost = 100 * time.Microsecond
 )
 
 // A drain measures how fast a backlog of calls is served.
@@ -43,4 +48,19 @@ func (s *Scheduler) Backlog(client string) time.Duration {
 		return 0
 	}
 	return time.Duration(ahead) * gap
+}
+
+// Refuse is told of each call that is refused for its backlog.
+func (s *Scheduler) Refuse() {
+	if s != nil {
+		s.refused.Add(1)
+	}
+}
+
+// callsQuantum returns how long calls may go on in a round, given how long the last look at the sockets took, and how many calls that refused.
+//
+// They get as long as the look took, so that work which takes no turns cannot have over half of the core. But refusals may have more.
+// Otherwise, once they needed half, each round would be longer than the last, until callers gave up before their calls were read.
+func callsQuantum(look time.Duration, refused int64) time.Duration {
+	return max(quanta[calls], min(look, amidRefusals), look-time.Duration(refused)*refusalMost)
 }

@@ -31,3 +31,25 @@ func TestABacklogIsTheWaitThatItsSpeedPredictsForEachClient(t *testing.T) {
 		}
 	})
 }
+
+// Each look at the sockets refuses what came during the last round.
+func TestRoundsStayShortWhileRefusalsTakeMostOfTheCore(t *testing.T) {
+	const refusal = 25 * time.Microsecond
+	for _, percent := range []time.Duration{10, 50, 60, 90} {
+		var look, round time.Duration
+		for range 1000 {
+			round = look + callsQuantum(look, int64(look/refusal))
+			look = round * percent / 100
+		}
+		if round > 100*time.Millisecond {
+			t.Errorf("with refusals for %d%% of the core, a round takes %v", percent, round)
+		}
+	}
+}
+
+func TestAFewRefusalsLeaveCallsTheirHalfBesideOtherWorkThatTakesNoTurns(t *testing.T) {
+	const look = 200 * time.Millisecond
+	if quantum := callsQuantum(look, 10); quantum < look*9/10 {
+		t.Errorf("after a look of %v, calls get %v", look, quantum)
+	}
+}

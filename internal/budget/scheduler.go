@@ -47,6 +47,7 @@ type Scheduler struct {
 	poll     func()       // returns once Go has looked at the sockets
 	longWork atomic.Int64 // nanoseconds so far
 	frames   atomic.Int64 // of edits, that links have brought so far
+	refused  atomic.Int64 // calls, since the last look at the sockets began
 	// longSlice is a liveSlice for each core, up to a Slice. A crew needs only the first core that comes free, and each turn idles one for a moment.
 	longSlice time.Duration
 	gathers   bool // answers, on one core; on more that leaves cores idle
@@ -71,15 +72,17 @@ func NewScheduler() *Scheduler {
 
 // Begin waits for the turn of a new call. Those of different clients take turns, however many each has waiting.
 // A small call is one whose request could be a crew's.
-func (s *Scheduler) Begin(client string, small bool) {
-	if s != nil && !s.arrive(small) {
-		s.wait(calls, client)
+func (s *Scheduler) Begin(client string, small bool) (waited time.Duration) {
+	now := time.Now()
+	if s == nil || s.arrive(now, small) {
+		return 0
 	}
+	s.wait(calls, client)
+	return time.Since(now)
 }
 
 // arrive notes a new call, and reports whether it can do without a turn.
-func (s *Scheduler) arrive(small bool) (sparse bool) {
-	now := time.Now()
+func (s *Scheduler) arrive(now time.Time, small bool) (sparse bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if small {
@@ -155,12 +158,13 @@ func (s *Scheduler) start() {
 // run resumes the waiters until there are none.
 func (s *Scheduler) run() {
 	var unqueued time.Duration // what the last look at the sockets led to, such as accepting connections
+	var refused int64          // how many calls were refused in that time
 	for polled := time.Now(); ; {
 		c, any := s.nextClass(time.Now())
 		if !any {
 			return
 		}
-		s.serve(calls, max(quanta[calls], unqueued))
+		s.serve(calls, callsQuantum(unqueued, refused))
 		s.sendAnswers(c)
 		if c == peers && unqueued > smallTime { // or a storm of connections would leave no time for edits
 			s.serve(c, unqueued)
@@ -172,8 +176,9 @@ func (s *Scheduler) run() {
 		}
 		if time.Since(polled) >= liveSlice || s.awaitsLull() {
 			began := time.Now()
+			s.refused.Store(0)
 			s.look()
-			polled, unqueued = time.Now(), time.Since(began)
+			polled, unqueued, refused = time.Now(), time.Since(began), s.refused.Load()
 		}
 	}
 }

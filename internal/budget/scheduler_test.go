@@ -120,7 +120,7 @@ func TestOnlySparseCallsDoWithoutATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, direct := new(Scheduler), 0
 		for range 1000 {
-			if time.Sleep(sparseGap / 10); s.arrive(true) {
+			if time.Sleep(sparseGap / 10); s.arrive(time.Now(), true) {
 				direct++
 			}
 		}
@@ -138,7 +138,7 @@ func TestWaitingCallsStartAtTheSparseRateThoughNoRoundEnds(t *testing.T) {
 			go s.Begin("crew", true)
 		}
 		time.Sleep(gaps * sparseGap)
-		if s.arrive(true) {
+		if s.arrive(time.Now(), true) {
 			t.Error("a new call passed those that wait")
 		}
 		if got := s.queues[calls].Len(); got != waiting-gaps {

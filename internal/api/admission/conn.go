@@ -41,6 +41,8 @@ type conn struct {
 	authenticated bool      // its latest request showed a good token
 	quietSince    time.Time // when it connected, or last finished a request that had a good token
 
+	refusedAt time.Time // when it last had a call shed; only its own goroutine uses this
+
 	// These belong to the worker, while there is one.
 	call   call // that is being answered
 	head   head // of that call, until it is parsed; a short one is still in the reader
@@ -87,9 +89,7 @@ func (c *conn) start() {
 	}
 }
 
-func (c *conn) allow(d time.Duration) {
-	c.socket.SetReadDeadline(time.Now().Add(d)) // if the socket is closed, its next use says so
-}
+func (c *conn) allow(d time.Duration) { c.socket.reads.set(time.Now().Add(d)) }
 
 // speaksTLS may wait for the first byte, from a client that has the choice.
 func (c *conn) speaksTLS() bool {
@@ -133,7 +133,7 @@ func (c *conn) serve() {
 	}
 	switch then {
 	case nextListen:
-		c.socket.SetReadDeadline(time.Time{})
+		c.socket.reads.set(time.Time{})
 		c.peek()
 		return
 	case nextRequest:
@@ -179,7 +179,7 @@ func (c *conn) peek() {
 
 // endRequest is called by the worker once it has read the whole request, and will read no more.
 func (c *conn) endRequest() {
-	c.socket.SetReadDeadline(time.Time{}) // an answer may take any time
+	c.socket.reads.set(time.Time{}) // an answer may take any time
 	c.handover <- nextPeek
 }
 
@@ -273,21 +273,11 @@ func (c *conn) awaitTurn() (open bool) {
 	if len(c.head) > shortHeadBytes && !c.socket.becomeHeavy() { // the lobby has no memory for it
 		return false
 	}
-	client, known := l.server.Handler.Identify(c.head.authorization())
+	client, known := l.identify(c.head.authorization())
 	if !l.begin(c, known, !c.socket.heavy) || !known && !l.leaveLobby(c) {
 		return false
 	}
-	shed := false
-	if known {
-		isRead := c.head.isRead()
-		if !isRead { // its own queue, so that an edit which has begun does not wait behind those that have not
-			client += " writes"
-		}
-		backlog := l.server.Scheduler.Backlog(client)
-		if shed = backlog > writeBacklogMax || isRead && backlog > readBacklogMax; !shed {
-			l.server.Scheduler.Begin(client, !c.socket.heavy)
-		}
-	}
+	shed := known && !c.queue(client)
 	c.call, open = l.admit(c)
 	c.call.known, c.call.shed, c.call.hasTurn = known, shed, c.socket.endHeaders()
 	return open
@@ -324,7 +314,11 @@ func (c *conn) linger() {
 	c.release()
 	c.stream.(interface{ CloseWrite() error }).CloseWrite()
 	c.allow(lingerTime)
-	io.Copy(io.Discard, c.socket.Conn)
+	for unwanted := make([]byte, 8<<10); ; {
+		if _, err := c.socket.readUncounted(unwanted); err != nil {
+			return
+		}
+	}
 }
 
 // release gives back all but the connection's place.

@@ -51,14 +51,14 @@ func (s *headScanner) scan(text []byte) (length int, _ error) {
 }
 
 // authorization returns the value of the first such header.
-func (h head) authorization() string {
+func (h head) authorization() []byte {
 	const name = "Authorization:"
 	for line := range bytes.Lines(h) {
 		if hasName(line, name) {
-			return string(bytes.Trim(line[len(name):], " \t\r\n"))
+			return bytes.Trim(line[len(name):], " \t\r\n")
 		}
 	}
-	return ""
+	return nil
 }
 
 func hasName(line []byte, name string) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"depotledger.example/depot/internal/signal"
@@ -36,6 +37,7 @@ type listener struct {
 	workers      workers
 	shedAnswer   []byte
 	freed        signal.Nudge
+	lastKnown    atomic.Pointer[string] // the last Authorization header that had a good token
 
 	mu            sync.Mutex
 	placed, lobby list.List // of *conn, by when they last fell quiet
@@ -157,6 +159,18 @@ func quietest(conns *list.List) *conn {
 		conns.MoveToBack(c.entry)
 	}
 	return nil
+}
+
+// identify is Handler.Identify. It leaves no garbage for a run of one client's calls, since a flood is mostly that.
+func (l *listener) identify(authorization []byte) (client string, known bool) {
+	if last := l.lastKnown.Load(); last != nil && *last == string(authorization) {
+		return l.server.Handler.Identify(*last)
+	}
+	text := string(authorization)
+	if client, known = l.server.Handler.Identify(text); known {
+		l.lastKnown.Store(&text)
+	}
+	return client, known
 }
 
 // begin notes that a request's head has come, and reports whether it may be answered. Once the server is stopping, none may.

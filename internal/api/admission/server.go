@@ -42,8 +42,9 @@ type Handler interface {
 
 // A Scheduler gives calls their turns, as [budget.Scheduler] does.
 type Scheduler interface {
-	Begin(client string, small bool)
+	Begin(client string, small bool) (waited time.Duration)
 	Backlog(client string) time.Duration
+	Refuse()
 	Gather()
 }
 

@@ -45,6 +45,7 @@ type site struct {
 
 	abandoned atomic.Int32 // calls of /patient
 	unparsed  atomic.Int32 // calls that were shed before the handler
+	refused   atomic.Int32 // calls that the scheduler was told were shed
 	gathered  atomic.Int32 // answers that were offered to the scheduler
 	backlog   atomic.Int64
 }
@@ -53,7 +54,9 @@ const largeAnswer = 16 * Piece
 
 func (s *site) CountShed() { s.unparsed.Add(1) }
 
-func (s *site) Begin(string, bool) {}
+func (s *site) Begin(string, bool) time.Duration { return 0 }
+
+func (s *site) Refuse() { s.refused.Add(1) }
 
 func (s *site) Gather() { s.gathered.Add(1) }
 

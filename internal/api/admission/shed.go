@@ -14,7 +14,33 @@ import (
 const (
 	readBacklogMax  = 200 * time.Millisecond
 	writeBacklogMax = 300 * time.Millisecond
+	// A call that has waited for leavingTime is refused after all if its client has left meanwhile.
+	leavingTime = 100 * time.Millisecond
 )
+
+// refusalGap is the least time between two refusals on one connection. Clients that ignore Retry-After, and call again at once,
+// would otherwise fill the core with their refusals.
+const refusalGap = 250 * time.Millisecond
+
+// queue waits for the turn of a client's call, or reports that the call is to be refused.
+func (c *conn) queue(client string) (admitted bool) {
+	scheduler, most := c.listener.server.Scheduler, readBacklogMax
+	if !c.head.isRead() { // its own queue, so that an edit which has begun does not wait behind those that have not
+		client, most = client+" writes", writeBacklogMax
+	}
+	if scheduler.Backlog(client) <= most {
+		waited := scheduler.Begin(client, !c.socket.heavy)
+		return waited < leavingTime || !hasLeft(c.socket.Conn)
+	}
+	now := time.Now()
+	if due := c.refusedAt.Add(refusalGap); now.Before(due) {
+		time.Sleep(due.Sub(now))
+		now = due
+	}
+	c.refusedAt = now
+	scheduler.Refuse()
+	return false
+}
 
 // Shed reports whether the request should be refused at once, because of the calls that wait before it.
 // Such a request has had no turn.

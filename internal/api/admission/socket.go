@@ -29,6 +29,8 @@ type socket struct {
 	abandon context.CancelFunc
 	slow    atomic.Bool // its present request has had AllowSlowLine
 
+	reads, writes deadline
+
 	// These belong to whoever reads the socket.
 	turns      chan struct{}
 	hasTurn    bool
@@ -43,6 +45,7 @@ type socket struct {
 
 func newSocket(raw net.Conn, turns chan struct{}, awaitPlace func() bool) *socket {
 	s := &socket{Conn: raw, turns: turns, inHeaders: true, freeBytes: strangerHeaderBytes, awaitPlace: awaitPlace}
+	s.reads.setTimer, s.writes.setTimer = raw.SetReadDeadline, raw.SetWriteDeadline
 	s.open, s.abandon = context.WithCancel(context.Background())
 	return s
 }
@@ -71,7 +74,7 @@ func (s *socket) Read(p []byte) (int, error) {
 			return 0, &net.OpError{Op: "read", Err: err}
 		}
 	}
-	n, err := s.Conn.Read(p)
+	n, err := s.readUncounted(p)
 	if s.requestBytes += n; s.inHeaders {
 		s.freeBytes -= n
 	}
@@ -79,6 +82,16 @@ func (s *socket) Read(p []byte) (int, error) {
 		return 0, &net.OpError{Op: "read", Err: net.ErrClosed}
 	}
 	return n, err
+}
+
+func (s *socket) readUncounted(p []byte) (int, error) {
+	for {
+		if n, err := s.Conn.Read(p); !s.reads.wasEarly(err) {
+			return n, err
+		} else if n > 0 {
+			return n, nil
+		}
+	}
 }
 
 // takeTurn waits for one of the few places for large headers.
@@ -113,14 +126,20 @@ func (s *socket) stall() time.Duration {
 }
 
 func (s *socket) Write(p []byte) (written int, err error) {
-	for written < len(p) && err == nil {
-		s.SetWriteDeadline(time.Now().Add(s.stall())) // if the socket is closed, the write says so
-		var n int
-		n, err = s.Conn.Write(p[written:min(written+Piece, len(p))])
-		written += n
+	for written < len(p) {
+		s.writes.set(time.Now().Add(s.stall()))
+		for end := min(written+Piece, len(p)); written < end; {
+			n, err := s.Conn.Write(p[written:end])
+			if written += n; err != nil && !s.writes.wasEarly(err) {
+				return written, err
+			}
+		}
 	}
-	return written, err
+	return written, nil
 }
+
+// SetWriteDeadline is for TLS, which calls it as it closes. Write keeps its own deadline.
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
 
 func (s *socket) CloseWrite() error {
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {

@@ -39,7 +39,7 @@ func Upgrade(w http.ResponseWriter, r *http.Request) (io.ReadWriteCloser, error)
 	response := &c.worker.response
 	response.status, response.begun, response.last = http.StatusSwitchingProtocols, true, true
 	c.socket.slow.Store(true)
-	c.socket.SetReadDeadline(time.Time{}) // if the socket is closed, the write says so
+	c.socket.reads.set(time.Time{})
 	_, err := io.WriteString(c.stream,
 		"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
 	return upgraded{c.in, c.stream, c.socket}, err
