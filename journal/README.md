@@ -264,6 +264,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | --- | --- | --- |
 | [Send a full core's answers together](answers-together.md) | 2027-01-10 | In force |
 | [Refuse at once a call that would wait too long](shed-calls.md) | 2027-01-10 | In force |
+| [Let refusals have more than half of the core](overload-without-collapse.md) | 2027-01-10 | In force |
 | [Keep what was signed beside its document, and let unseen edits amend it](seals.md) | 2027-01-10 | In force |
 | [Spread a file's record to all, and its bytes to a few](files.md) | 2027-01-10 | In force |
 | [Let an edge deal with the keepers, through its parent](files-at-edges.md) | 2027-01-10 | In force |
@@ -272,6 +273,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Send a large value on one link at a time](large-values.md) | 2027-01-10 | In force |
 | [Add to a set without reading it](big-sets.md) | 2027-01-10 | In force |
 | [Do not take a slow disk for a slow line](slow-disks.md) | 2027-01-10 | In force |
+| [Give a slow disk a sidecar for its log](sidecar-on-a-slow-disk.md) | 2027-01-10 | In force |
 | [Read requests and frame answers ourselves](own-http.md) | 2027-01-10 | In force |
 | [Let a crowded record's writes go before its reads](hot-record-bursts.md) | 2027-01-10 | In force |
 | [An import remembers the lines that it has saved](import-progress.md) | 2027-01-10 | In force |

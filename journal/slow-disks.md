@@ -24,7 +24,7 @@ A writer's batch waits for the sync in progress and then for its own. So the tar
 While a peer made 5,000 edits a second, a save's median was 634 ms and such a read's 468, where the targets are 320 and 200. With no peer's edits a save took 323 ms.
 
 The cause is [the order between the log's two streams](bugs/bug-twins1-cut-of-an-acknowledged-edit.md). If another member's unsynced edit comes first, the window is synced before the own stream is written. A group then takes two syncs, and a save waits for half of one group and all of the next.
-At full load nearly every save pays that, on any disk. These ways round it were argued, and none was built.
+At full load nearly every save pays that, on any disk. These ways round it were argued, and none was built. [A sidecar](sidecar-on-a-slow-disk.md) has since cured it.
 
 | | a save, in syncs | why not |
 | --- | --- | --- |

@@ -72,7 +72,8 @@ func (l *Log) OwnBytesAfter(position uint64) (bytes int64) {
 }
 
 // Roll begins a new file in each stream, so that the entries written so far can be dropped without any later one.
-func (l *Log) Roll() error { return errors.Join(l.roll(l.window), l.roll(l.own)) }
+// The sidecar keeps none of them.
+func (l *Log) Roll() error { return errors.Join(l.roll(l.window), l.roll(l.own), l.retireSidecar(0)) }
 
 // After is as a Log's.
 func (q *Quarantined) After(position uint64) iter.Seq2[Entry, error] { return q.log.After(position) }
@@ -82,6 +83,5 @@ func (q *Quarantined) Head() uint64 { return q.log.Head() }
 
 // BothEndsLost reports whether neither stream ends in a whole block, so that it may have held entries after Head.
 func (q *Quarantined) BothEndsLost() bool {
-	lost := func(end streamEnd) bool { return end.last == nil || end.lost == unknown }
-	return lost(q.found.window) && lost(q.found.own)
+	return (q.found.window.last == nil || q.found.window.lost == unknown) && q.found.ownEndLost()
 }

@@ -70,6 +70,9 @@ func (l *Log) shed() error {
 	if err := l.repair(); err != nil && !wanting(err) && !errors.Is(err, disk.ErrReadsFail) { // or the next round does
 		return fmt.Errorf("repair the log: %w", err)
 	}
+	if err := l.retireSidecar(sidecarLife); err != nil {
+		return fmt.Errorf("sync the log: %w", err)
+	}
 	for task := new(budget.Task); ; {
 		if task.Due() {
 			l.restFromDrops(task)
@@ -192,14 +195,17 @@ func (l *Log) dropIfOldest(s *stream, seg segment) error {
 }
 
 // roll is stream.roll for a goroutine that is not the writer.
-func (l *Log) roll(s *stream) error {
+func (l *Log) roll(s *stream) error { return l.betweenWrites(s.roll) }
+
+// betweenWrites makes a change in the writer's place. Its failure stops the log.
+func (l *Log) betweenWrites(change func() error) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.mu.Lock()
 	err := l.err
 	l.mu.Unlock()
 	if err == nil {
-		err = s.roll()
+		err = change()
 	}
 	if err != nil && !errors.Is(err, errRollPutOff) && l.halt(err) { // before the writer can touch the file again
 		l.opts.OnFailure(err)

@@ -7,6 +7,7 @@
 // history is held once in the network, at its origin. An own edit is acknowledged only when both
 // streams have synced it, and leaves either only when the store holds it durably. So it is always
 // in two places on the disk, and what one stream has lost is read and rewritten from the other.
+// On a slow disk the sidecar stands in for the own stream, until that stream's next sync.
 //
 // Both streams share one size limit, which only the own edits that the caller spares may pass.
 package wal
@@ -130,6 +131,7 @@ type Log struct {
 	opts        Options
 	window, own *stream
 	witness     *witnessFile
+	sidecar     sidecar
 	directories directories
 	damageFound atomic.Uint64
 	flushWanted atomic.Bool
@@ -220,6 +222,7 @@ func newLog(opts Options) *Log {
 			growing: signal.NewMutex(), onDamage: l.noteDamage,
 		}
 	}
+	l.sidecar.files, l.sidecar.dir = disk.Impatient(opts.FS), opts.Dir
 	l.window, l.own = newStream(windowDir), newStream(ownDir)
 	l.window.other, l.own.other = l.own, l.window
 	l.own.writer = blockWriter{bytesMax: int(min(blockBytes, l.own.segmentBytes))} // plain, so each block stands alone

@@ -28,7 +28,7 @@ func OpenQuarantined(files vfs.FS, dir string, member causal.MemberID) (*Quarant
 		return nil, err
 	}
 	q := &Quarantined{Dir: dir, Last: l.Clock(), log: l, found: found}
-	ownEndLost := found.own.lost == unknown || found.own.last == nil
+	ownEndLost := found.ownEndLost()
 	if w := found.witness; ownEndLost && w.lastOwn.Counter > 0 {
 		q.Last.Raise(w.lastOwn)
 	}

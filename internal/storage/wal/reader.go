@@ -33,7 +33,9 @@ func (r *reader) read(position uint64) ([]Entry, error) {
 		}
 		if entries, err = s.other.twinsOf(position, min(resumes, position+readEntriesMax)); err != nil {
 			return nil, err
-		} else if err := s.mendLost(&seg, entries); err != nil {
+		}
+		s.fillFromSidecar(entries)
+		if err := s.mendLost(&seg, entries); err != nil {
 			return nil, err
 		}
 		if _, err := s.containing(position); err != nil {

@@ -143,12 +143,18 @@ func (s *stream) begin() {
 
 // A foundLog is what a start has learned of a log's end.
 type foundLog struct {
-	witness     witness
-	window, own streamEnd
+	witness         witness
+	window, own     streamEnd
+	uselessSidecars []int // the files of the sidecar that are torn or damaged
 }
 
 // endUnknown reports whether the window may have had synced entries after the last that is known of.
 func (f foundLog) endUnknown() bool { return f.witness.illegible || f.window.lost == unknown }
+
+// ownEndLost reports whether the last own edits may have lost their second copies, with no trace of how many they were.
+func (f foundLog) ownEndLost() bool {
+	return f.own.lost == unknown || f.own.last == nil || len(f.uselessSidecars) > 0
+}
 
 // load reads both streams, and brings their ends level in memory. It changes no file.
 //
@@ -163,7 +169,10 @@ func (l *Log) load() (found foundLog, err error) {
 	if found.window, err = l.window.load(l.opts.First, w); err != nil {
 		return found, err
 	}
-	ownNext := max(w.ownNext, l.window.lastTwin()+1)
+	if found.uselessSidecars, err = l.loadSidecar(); err != nil {
+		return found, err
+	}
+	ownNext := max(w.ownNext, l.window.lastTwin()+1, l.own.sidecarEnd())
 	if found.own, err = l.own.load(ownNext, witness{illegible: w.illegible}); err != nil {
 		return found, err
 	}
@@ -181,6 +190,7 @@ func (l *Log) load() (found foundLog, err error) {
 		}
 		l.window.extend(e.Position + 1)
 	}
+	l.window.extend(l.window.sidecarEnd())
 	l.own.extend(ownNext)
 	defer l.damageFound.Store(l.damageFound.Load()) // what a crash has left short is no damage
 	for _, s := range []*stream{l.window, l.own} {
@@ -244,7 +254,9 @@ func (l *Log) resume(found foundLog) error {
 	} else if err := errors.Join(markUnwitnessed(l.opts), l.window.finish(found.window), l.own.finish(found.own)); err != nil {
 		return err
 	}
-	if err := l.window.resume(found.window); err != nil {
+	if err := l.sidecar.remove(found.uselessSidecars...); err != nil {
+		return err
+	} else if err := l.window.resume(found.window); err != nil {
 		return err
 	}
 	return l.own.resume(found.own)

@@ -42,6 +42,8 @@ type stream struct {
 	empties  []*segment    // that were found at the start, and go once the last is made
 	rewrites atomic.Uint64 // rises before a rewritten segment's old file goes
 
+	inSidecar atomic.Pointer[[]Entry] // what a start has found in the sidecar, by this stream's positions
+
 	removal errgroup.Group // the sync of the last drop
 
 	mu        sync.Mutex
@@ -82,7 +84,7 @@ func (s *stream) make() error {
 		return err
 	}
 	// Until now an empty segment may have been all that said where the log goes on.
-	if err = s.syncWithName(file); err == nil {
+	if err = syncWithName(s.files, s.dir, file); err == nil {
 		err = s.remove(s.empties)
 	}
 	if err != nil {
@@ -103,7 +105,7 @@ func (s *stream) isUnmade() bool {
 // remove syncs each removal, so that no crash leaves a gap between segments.
 func (s *stream) remove(segments []*segment) error {
 	for _, seg := range segments {
-		if err := s.unlink(seg); err != nil {
+		if err := unlink(s.files, s.path(seg)); err != nil {
 			return err
 		} else if err := disk.SyncDir(s.files, s.dir); err != nil {
 			return err
@@ -112,12 +114,12 @@ func (s *stream) remove(segments []*segment) error {
 	return nil
 }
 
-// unlink removes a segment's file, or marks it as removed if its inode is damaged. It does not sync the folder.
-func (s *stream) unlink(seg *segment) error {
-	err := s.files.RemoveAll(s.path(seg))
+// unlink removes a file, or marks it as removed if its inode is damaged. It does not sync the folder.
+func unlink(files vfs.FS, path string) error {
+	err := files.RemoveAll(path)
 	if disk.Unreadable(err) {
-		if _, inode := s.files.Stat(s.path(seg)); disk.Unreadable(inode) {
-			return disk.WriteFile(s.files, s.path(seg)+removedSuffix, nil)
+		if _, inode := files.Stat(path); disk.Unreadable(inode) {
+			return disk.WriteFile(files, path+removedSuffix, nil)
 		}
 	}
 	return err
@@ -143,10 +145,10 @@ func (s *stream) install(files vfs.FS, seg *segment) (vfs.File, error) {
 	return s.files.OpenReadWrite(path)
 }
 
-// syncWithName syncs a new file and the folder at once, so that the file system can commit both together.
-func (s *stream) syncWithName(file vfs.File) error {
+// syncWithName syncs a new file and its folder at once, so that the file system can commit both together.
+func syncWithName(files vfs.FS, dir string, file vfs.File) error {
 	named := make(chan error, 1)
-	go func() { named <- disk.SyncDir(s.files, s.dir) }()
+	go func() { named <- disk.SyncDir(files, dir) }()
 	return errors.Join(file.Sync(), <-named)
 }
 
@@ -227,7 +229,7 @@ func (s *stream) sync() error {
 func (s *stream) syncFile() (err error) {
 	written := s.last().bytes
 	if s.unnamed {
-		err = s.syncWithName(s.file)
+		err = syncWithName(s.files, s.dir, s.file)
 	} else {
 		err = s.file.SyncData()
 	}
@@ -336,7 +338,7 @@ func (s *stream) dropOldest() error {
 			return err
 		}
 	}
-	if err := s.unlink(dropped); err != nil {
+	if err := unlink(s.files, s.path(dropped)); err != nil {
 		return err
 	}
 	s.removal.Go(func() error { return disk.SyncDir(s.files, s.dir) })

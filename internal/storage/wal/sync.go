@@ -199,7 +199,7 @@ func isBinding(e Entry) bool { return e.Binding }
 //
 // An entry enters the own stream only once the window has synced every earlier entry that has no second copy.
 // So a crash never leaves an own copy beyond a gap, and a start that finds one knows that the window is damaged.
-// The streams are synced at the same time unless such an entry is in the way.
+// The streams are synced at the same time unless such an entry is in the way. A slow disk then syncs the sidecar in the own stream's place.
 func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
 	var own []Entry
 	windowFirst := false
@@ -222,22 +222,26 @@ func (l *Log) writeGroup(entries []Entry, unsynced uint64, sync bool) error {
 	if len(own) > 0 {
 		l.lastOwn = own[len(own)-1].Last()
 	}
+	inSidecar := windowFirst && sync && l.mayUseSidecar()
 	err := l.window.append(entries)
-	if err == nil && windowFirst {
-		if err := l.syncWindow(); err != nil {
-			return fmt.Errorf("sync the log: %w", err)
-		}
-	}
-	if err == nil {
-		err = l.own.append(own)
+	if err != nil {
+		return fmt.Errorf("write the log: %w", err)
+	} else if inSidecar {
+		inSidecar, err = l.syncWithSidecar(entries)
+	} else if windowFirst {
+		err = l.syncWindow()
 	}
 	if err != nil {
+		return fmt.Errorf("sync the log: %w", err)
+	} else if err := l.own.append(own); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	} else if !sync && !l.window.full && !l.own.full {
 		return nil
 	}
-	if err := l.syncStreams(); err != nil {
-		return fmt.Errorf("sync the log: %w", err)
+	if !inSidecar {
+		if err := l.syncStreams(); err != nil {
+			return fmt.Errorf("sync the log: %w", err)
+		}
 	}
 	if err := l.witness.note(l.window.last(), l.own.last().next, l.lastOwn); err != nil { // before anything is acknowledged
 		return fmt.Errorf("note that the log is synced: %w", err)
@@ -259,7 +263,13 @@ func (l *Log) syncStreams() error {
 
 func (l *Log) syncWindow() error {
 	l.singleUnsynced = false // a failure stops the log
-	return l.window.sync()
+	if !l.window.dirty() {
+		return nil
+	}
+	began := time.Now()
+	err := l.window.sync()
+	l.sidecar.noteSync(time.Since(began))
+	return err
 }
 
 // LeaveOutUnsynced lowers a clock, which covers every entry, to what is on the disk.

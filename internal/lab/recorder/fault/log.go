@@ -97,7 +97,8 @@ type logFiles map[string][]byte
 func readLogs(data string) logFiles {
 	logs := logFiles{}
 	paths, _ := filepath.Glob(filepath.Join(data, "log", "*", "*.log"))
-	for _, path := range paths {
+	sidecars, _ := filepath.Glob(filepath.Join(data, "log", "*.log"))
+	for _, path := range append(paths, sidecars...) {
 		logs[path], _ = os.ReadFile(path)
 	}
 	return logs
@@ -108,8 +109,12 @@ func readLogs(data string) logFiles {
 func (logs logFiles) canLose(key string) bool {
 	key, streams := filepath.Base(key), map[string]bool{}
 	for path, log := range logs {
-		if bytes.Contains(log, []byte(key)) && !sharesBlock(log, key) {
-			streams[filepath.Base(filepath.Dir(path))] = true
+		if folder := filepath.Base(filepath.Dir(path)); !bytes.Contains(log, []byte(key)) {
+			continue
+		} else if folder == "log" { // a slow disk's sidecar has a third copy, beside a peer's edits
+			return false
+		} else if !sharesBlock(log, key) {
+			streams[folder] = true
 		}
 	}
 	return streams["own"] && streams["window"]
