@@ -18,7 +18,7 @@ If an edit takes E and a refusal R, a core that is offered n times its capacity 
 | --- | --- | --- | --- |
 | what 80% at four times needs | 9 | 94% | 80% |
 | [a C program](paths/refusal-floor.c) that reads, writes a constant, and does nothing else | 16 to 18 | 87% | 62% |
-| the member, before | 33 | 72% | 15% |
+| the member, with [the earlier trial](paths/refusals-before-calls.patch) | 33 | 72% | 15% |
 | the member, now | 23 | 82% | 46% |
 
 **So 80% at four times is out of reach of any server that answers each call,** here. Two thirds of a refusal is the socket's write, which on loopback includes the client's half of TCP, and waking the client.
@@ -33,7 +33,7 @@ At lower rates a refusal took up to 42 µs, since its client and its caches had 
 
 ## The figures
 
-One member on one core, with 50,000 documents in memory, and 9,000 connections from three other cores. Capacity is taken on 256 connections just before each 8 s of overload.
+One member on one core, with 50,000 documents in memory, and 9,000 connections from three other cores (from one in the two runs of 48). Capacity is taken on 256 connections just before each 8 s of overload.
 **The host was busy, and the same edit took 140 to 320 µs from one minute to the next,** so single figures mean little. Runs in which the host took over a fifth of the core are left out: those gave 13 to 113% before, and 37 to 93% now.
 
 | edits that succeed, % of capacity | before | now | target |
