@@ -18,7 +18,8 @@ const (
 	auditCalls = 8   // at once
 	auditKeys  = 100 // in one read
 	auditPage  = 2000
-	digestKeys = 100_000 // in one call
+	// digestKeys are in one call. A call that outlasts the client's timeout begins the whole audit again.
+	digestKeys = 10_000
 )
 
 // FinalOf digests all that a replica holds. It means something only if the

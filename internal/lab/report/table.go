@@ -108,12 +108,12 @@ func (f *Field) Verdict() (string, error) {
 		verdict += fmt.Sprintf(", of which each digested one slice in %d", len(slice))
 	}
 	if verdict += "."; len(unaudited) > 0 {
-		verdict = fmt.Sprintf("**INCOMPLETE: members %v were not audited, so their writes are unchecked.** As for "+
-			"the others: %s", unaudited, verdict)
+		verdict = fmt.Sprintf("**INCOMPLETE: %s were not audited, so their writes are unchecked.** As for "+
+			"the others: %s", spellMembers(unaudited), verdict)
 	}
 	if len(unverified) > 0 {
-		verdict += fmt.Sprintf(" **The indexes or edges of members %v were not checked.** One said: %s.", unverified,
-			spell(f.Results[unverified[0]].Placement.Unverified))
+		verdict += fmt.Sprintf(" **The indexes or edges of %s were not checked.** One said: %s.",
+			spellMembers(unverified), spell(f.Results[unverified[0]].Placement.Unverified))
 	}
 	if len(lost) > 0 {
 		verdict += fmt.Sprintf(" **Members %v left no result.** %s values are gone that no other member replaced, "+
@@ -173,4 +173,13 @@ func (t *table) troubles() {
 	if len(rows) > 0 {
 		t.table("condition | stage | members that reported it | for how long at most, s", rows)
 	}
+}
+
+// spellMembers lists a few members, and counts many.
+func spellMembers(places []int) string {
+	const listedMax = 30
+	if len(places) > listedMax {
+		return fmt.Sprintf("%d members", len(places))
+	}
+	return fmt.Sprintf("members %v", places)
 }
