@@ -414,6 +414,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Where the time goes in release 3.0](where-the-time-goes-in-3-0.md) | 2027-01-10 | In force, as a record of that release |
 | [Where the time goes, with a cursor for each origin](where-the-time-goes-with-cursors.md) | 2027-01-10 | In force |
 | [Where the time goes, with packed links and live state deltas](where-the-time-goes-with-packed-links.md) | 2027-01-10 | In force |
+| [Where the time goes, with 40 million documents and three indexes](where-the-time-goes-at-40-million.md) | 2027-01-10 | In force |
 | [Keep the figures of release 2.0 out of the guide](figures-of-release-2.md) | 2027-01-10 | In force |
 | [Run the main job, a rising load and a split from one fill](one-fill-for-a-run.md) | 2027-01-10 | In force |
 | [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |

@@ -1,6 +1,6 @@
 # Keep the plane, and try twins before rows
 
-2027-01-10. In force. **Every figure for 144 or 600 members is modelled.** The code is [only a patch](paths/hiding-lost-packets.patch).
+2027-01-10. In force. **Every figure for 144 or 600 members is modelled,** but for [one real run of each design](#on-600-real-members). The code is [only a patch](paths/hiding-lost-packets.patch).
 
 **The problem.** On quiet hosts [the plane](two-hops.md) cannot show an edit at the last of 600 members in under about 245 ms at p99. Nearly half of all edits wait for a lost packet somewhere, and with 12 members away two in five take a third hop.
 A prototype of *rows, deputies and parity* had given 130 ms, for 2.3 times the frames. But [the last real run](where-the-time-goes-with-packed-links.md) took 3,720 ms, at members whose hosts took up to half of their cores. So what would those frames cost there?
@@ -9,7 +9,7 @@ A prototype of *rows, deputies and parity* had given 130 ms, for 2.3 times the f
 
 - **On quiet hosts both work.** Rows give a p99 of 153 to 164 ms, where the plane gives 248 to 271. Twins give 188 to 193 with the plane's frames, and 148 to 176 with twice those, which is still a quarter fewer than rows send.
 - **On hosts like that run's, neither helps, and rows double the tail.** No cost of an edit changes that, since their frames fill the slow cores.
-- So the next run of 600 should set twins against the plane. Nothing here meets 300 ms on such hosts.
+- **600 real members bore that out.** Twins gained nothing, and rows left slow members 40 s behind. Nothing here meets 300 ms on such hosts.
 
 ## The designs
 
@@ -133,6 +133,30 @@ Twins ran on the kernel's TCP, with real packets of which 1% were dropped. These
 | twins | 76, 87, 110 | 7, 17, 40 | 196, 214, 198 |
 
 `depot-lab field` ran 60 members on one machine, with kills, as `--serve=--spread=twins,stand-ins,asking`, as `rows,asking` and as `plane`. Each audit was whole, and found nothing lost. Six cores starved all three, so their times of 3 to 6 s say nothing.
+
+## On 600 real members
+
+The patch ran on `890b8502`, on the 200 machines of [the run with 40 million documents](where-the-time-goes-at-40-million.md), within twelve minutes. Each design ran once, for 50 s at 25,000 edits a second, with 2 million documents, three indexes and 12 members cut off. The limits were 124 to 133 ms.
+
+| typical; p99, ms | the plane | `twins,stand-ins,asking` | `rows,asking` |
+| --- | --- | --- | --- |
+| its own member | 13; 192 | 17; 246 | 26; 204 |
+| the first hop's members | 91; 284 | 96; 327 | 79; 250 |
+| half of the members | 124; 324 | 131; 401 | 132; 305 |
+| 90% | **188; 395** | 200; 589 | 379; 1,476 |
+| all but six | **338; 599** | 344; 1,038 | 4,112; 5,824 |
+| the last | **957; 4,741** | 1,060; 6,619 | 40,496; 49,462 |
+| µs an edit | 20 | 21 | 23 |
+| % of the median core in interrupts and tunnels; idle | 10; 21 | 11; 16 | 15; 8.8 |
+| % that the host took: median; 90th percentile | 8.6; 28 | 8.6; 30 | 6.7; 21 |
+| Mbit/s sent | 13 | 24 | 14 |
+| audited, of 600 | 600 | see below | 595 |
+
+**So the plane stays.** Rows shorten the first hop, as designed, and their frames then fill the slow cores. These rows had no deputies or parity, which would add more frames.
+
+**The twins' run was tainted by our mistake, and its audit failed.** It had the same identities and seed as the plane's, and began while three machines of that run still served. One machine then missed the start.
+The audit found five of d125's first eleven writes still there after they had been replaced. The old d125 had overlapped the new members by four seconds, and its writes had the same names, so we infer that those were its copies. No other member was named.
+The budget allowed no second run, so its figures show only that twins are no large gain here.
 
 ## Wrong guesses, and what failed
 
