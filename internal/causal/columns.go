@@ -146,7 +146,10 @@ type columnReader struct {
 	keys            codec.Texts
 	time            int64
 	lacked          []Version // of the last Delta
-	gone            []Dropped // likewise
+	// These are likewise.
+	gone   []Dropped
+	shared []Dot
+	cut    []VersionCut
 }
 
 func (r *columnReader) delta(d *Delta) {
@@ -218,16 +221,18 @@ func (r *columnReader) dot() Dot {
 	return d
 }
 
-func (r *columnReader) cuts() (cuts []VersionCut) {
+func (r *columnReader) cuts() []VersionCut {
+	r.cut = r.cut[:0]
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		cuts = append(cuts, VersionCut{Dot: r.dot(), Cut: Cut(r.shapes.Bytes())})
+		r.cut = append(r.cut, VersionCut{Dot: r.dot(), Cut: Cut(r.shapes.Bytes())})
 	}
-	return cuts
+	return tail(r.cut, 0)
 }
 
-func (r *columnReader) dots() (dots []Dot) {
+func (r *columnReader) dots() []Dot {
+	r.shared = r.shared[:0]
 	for n := r.shapes.Uint(); n > 0 && r.sound(); n-- {
-		dots = append(dots, r.dot())
+		r.shared = append(r.shared, r.dot())
 	}
-	return dots
+	return tail(r.shared, 0)
 }

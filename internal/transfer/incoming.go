@@ -360,7 +360,7 @@ func (s *IncomingDelta) reconcile(d *causal.Delta, held causal.Counts, own causa
 
 // endRecord moves past a key that has been staged whole. held says that this replica has it.
 func (s *IncomingDelta) endRecord(key string, held bool) {
-	if s.Through, s.Split = key, (store.Queued{}); held {
+	if s.Through, s.Split = key, (store.Queued{}); held && s.Offer.Full { // or the next key is sought
 		s.held.Next()
 	}
 }

@@ -55,8 +55,8 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 		asked: causal.Cover{Clock: ask.Clock}, holes: s.holes, listed: s.store.Conflicts(), pace: s.scheduler.Copy(),
 	}
 	var keys codec.Texts
-	skip := func() { p.part.Read += records.SkipOld(named, partRecordsMax-1-p.part.Read) }
-	for skip(); err == nil && records.Err() == nil && (records.Valid() || len(named) > 0); skip() {
+	p.part.Read = records.SkipOld(named, partRecordsMax-1)
+	for err == nil && records.Err() == nil && (records.Valid() || len(named) > 0) {
 		var key string
 		stored, wanted := records.Valid(), full
 		if stored {
@@ -66,9 +66,9 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 			stored = stored && named[0] == key
 			key, named, wanted = named[0], named[1:], true
 		}
+		skip := records.SkipOld
 		if stored {
-			err = p.addStored(key, wanted)
-			records.Next()
+			skip, err = records.NextNew, p.addStored(key, wanted)
 		} else {
 			err = p.add(key, store.Record{})
 		}
@@ -80,6 +80,7 @@ func (s *Snapshot) pass(records *store.Records, ask Ask, full bool, after string
 			p.yieldAt = p.part.Read + stepRecords
 			p.pace.Yield()
 		}
+		p.part.Read += skip(named, partRecordsMax-1-p.part.Read)
 	}
 	if err := errors.Join(cmp.Or(err, p.check()), records.Close()); err != nil {
 		return err

@@ -37,20 +37,33 @@ func (w *Records) Ignore(known causal.Clock) {
 func (w *Records) SkipOld(stops []string, readMax int) (read int) {
 	if w.recent == nil || !w.Valid() {
 		return 0
+	} else if w.recent.Valid() && bytes.Compare(w.recent.Key(), w.it.Key()) < 0 {
+		w.recent.Seek(w.it.Key(), afterRecords)
 	}
+	return w.skipRecent(stops, readMax)
+}
+
+// NextNew is Next and SkipOld, but does not merge a record only to skip it. The stops must be above the current key.
+func (w *Records) NextNew(stops []string, readMax int) (read int) {
+	if w.recent == nil || !w.Valid() {
+		w.Next()
+		return 0
+	}
+	for w.recent.Valid() && bytes.Compare(w.recent.Key(), w.it.Key()) <= 0 {
+		w.recent.Next()
+	}
+	return w.skipRecent(stops, readMax)
+}
+
+// skipRecent moves to the next of the recent records that may have something new, or to the first of the stops.
+func (w *Records) skipRecent(stops []string, readMax int) (read int) {
 	next := afterRecords
 	if len(stops) > 0 {
 		w.key = appendRecordKey(w.key[:0], stops[0])
 		next = w.key
 	}
-	if w.recent.Valid() && bytes.Compare(w.recent.Key(), w.it.Key()) < 0 {
-		w.recent.Seek(w.it.Key(), afterRecords)
-	}
-	lacked := func(r causal.Record) bool {
-		return r.HasSumBeyond(w.known.Covers) || slices.ContainsFunc(r.Versions, func(v causal.Version) bool { return !w.known.Covers(v.Dot) })
-	}
 	for ; w.err == nil && w.recent.Valid() && bytes.Compare(w.recent.Key(), next) < 0; w.recent.Next() {
-		if long := w.recent.Value() == nil; long || read >= readMax || lacked(parseAt(w.recent, &w.parser, w.recent.Value())) {
+		if long := w.recent.Value() == nil; long || read >= readMax || w.recentIsNew() {
 			next = w.recent.Key()
 			break
 		}
@@ -63,4 +76,10 @@ func (w *Records) SkipOld(stops []string, readMax int) (read int) {
 		w.it.Seek(next, afterRecords)
 	}
 	return read
+}
+
+func (w *Records) recentIsNew() bool {
+	r := parseAt(w.recent, &w.parser, w.recent.Value())
+	return r.HasSumBeyond(w.known.Covers) ||
+		slices.ContainsFunc(r.Versions, func(v causal.Version) bool { return !w.known.Covers(v.Dot) })
 }
