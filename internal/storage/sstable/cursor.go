@@ -23,6 +23,9 @@ type Cursor struct {
 	window []byte // of the file
 	offset int64  // of the window
 	value  []byte // the current entry's, if that has been decoded
+	// hops counts the reads in a row that have begun near the end of the last. The disk has been asked for all before asked.
+	hops  int
+	asked int64
 }
 
 // Reset stands c before the start of t, and keeps its buffers.
@@ -37,7 +40,7 @@ func (c *Cursor) Err() error {
 	if c.err == nil {
 		return nil
 	}
-	return c.table.blame(parseExtent(c.index.Value).offset, c.err)
+	return c.table.blame(parseInfo(c.index.Value).offset, c.err)
 }
 
 // Seek moves on to the first entry at or after key, and reports whether there is one.
@@ -90,7 +93,7 @@ func (c *Cursor) nextBlock() bool {
 
 // skipOld moves the index on to a block that is not hidden, if there is one.
 func (c *Cursor) skipOld() bool {
-	for c.SkipAge > 0 && parseAge(c.index.Value) >= c.SkipAge || c.atLost() {
+	for c.SkipAge > 0 && parseInfo(c.index.Value).age >= c.SkipAge || c.atLost() {
 		if !c.index.next() {
 			return false
 		}
@@ -99,28 +102,41 @@ func (c *Cursor) skipOld() bool {
 }
 
 func (c *Cursor) atLost() bool {
-	return len(c.Lost) > 0 && slices.Contains(c.Lost, parseExtent(c.index.Value).offset)
+	return len(c.Lost) > 0 && slices.Contains(c.Lost, parseInfo(c.index.Value).offset)
 }
 
 // sound reports whether the entries so far were well formed.
 func (c *Cursor) sound() bool {
 	if c.block.bad {
-		c.err, c.block.bad = c.table.damagedAt(parseExtent(c.index.Value).offset), false
+		c.err, c.block.bad = c.table.damagedAt(parseInfo(c.index.Value).offset), false
 	}
 	return c.err == nil
 }
 
+// prefetch comes before a read, and asks the disk for what follows if the cursor has been moving on in short hops.
+// A walk that seeks one key in forty leaves out few blocks, and would otherwise wait for the disk at each that it reads.
+func (c *Cursor) prefetch(offset, lastEnd int64) {
+	// A disk reads hopMax more in about the time that it takes to begin a read.
+	const hopMax, hopsMin = readAheadMax / 2, 2
+	if c.hops++; len(c.window) == 0 || offset <= c.offset || offset > lastEnd+hopMax {
+		c.hops, c.asked = 0, 0
+	} else if c.hops >= hopsMin && c.asked < offset+2*readAheadMax {
+		from := max(c.asked, offset)
+		c.asked = offset + int64(min(c.hops+1, 8))*readAheadMax
+		c.table.ReadAhead(from, c.asked-from)
+	}
+}
+
 // load reads the block at which the index stands.
 func (c *Cursor) load() bool {
-	x := parseExtent(c.index.Value)
+	info := parseInfo(c.index.Value)
+	x := info.extent
 	if end := c.offset + int64(len(c.window)); x.offset < c.offset || x.offset+x.length > end {
 		ahead := x
 		if x.offset <= end && x.offset > c.offset { // it is reading straight on
 			ahead.length = max(x.length, min(4*int64(len(c.window)), readAheadMax, c.table.dataBytes-x.offset))
 		}
-		if ahead.length == readAheadMax {
-			c.table.ReadAhead(ahead.offset, 3*readAheadMax)
-		}
+		c.prefetch(x.offset, end)
 		if c.window, c.err = c.table.read(c.window, ahead); c.err != nil && ahead != x {
 			c.window, c.err = c.table.read(c.window, x) // the trouble may be a later block's
 		}
@@ -134,6 +150,6 @@ func (c *Cursor) load() bool {
 		c.err = c.table.damagedAt(x.offset)
 	}
 	c.block.start(payload)
-	c.block.Age, c.block.Long = parseAge(c.index.Value), parseLong(c.index.Value) > 0
+	c.block.Age, c.block.Long = info.age, info.long > 0
 	return intact
 }

@@ -33,7 +33,7 @@ func (t *Table) Blocks(offset int64) iter.Seq[Block] {
 		var e entries
 		from := bytes.Clone(t.first)
 		for e.start(t.index.encoded); e.next(); from = append(from[:0], e.Key...) {
-			x, at := parseExtent(e.Value), parseSpan(e.Value).offset
+			x, at := parseInfo(e.Value).extent, parseInfo(e.Value).span().offset
 			for at += max(0, offset-at+storedPageBytes-1) / storedPageBytes * storedPageBytes; at < x.offset; at += storedPageBytes {
 				if !yield(Block{at, min(storedPageBytes, x.offset-at), from, e.Key, x.offset}) {
 					return

@@ -31,26 +31,29 @@ func (x extent) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, x.offset), x.length)
 }
 
-func parseExtent(b []byte) extent {
-	r := codec.NewReader(b)
-	return extent{int64(r.Uint()), int64(r.Uint())}
+// A blockInfo is the value of an index's entry.
+type blockInfo struct {
+	extent
+	age  uint64
+	long int64
 }
 
-func parseAge(b []byte) uint64 { return parseAfterExtent(b, 0) }
-func parseLong(b []byte) int64 { return int64(parseAfterExtent(b, 1)) }
-
-func parseAfterExtent(b []byte, skip int) uint64 {
-	r := codec.NewReader(b)
-	for range 2 + skip {
-		r.Uint()
+func parseInfo(b []byte) blockInfo {
+	var numbers [4]uint64
+	for i := range numbers {
+		n, size := binary.Uvarint(b)
+		if size <= 0 {
+			break
+		}
+		numbers[i], b = n, b[size:]
 	}
-	return r.Uint() // zero, past the end
+	return blockInfo{extent{int64(numbers[0]), int64(numbers[1])}, numbers[2], int64(numbers[3])}
 }
 
-// parseSpan returns where a block is, together with the pages of its long value.
-func parseSpan(b []byte) extent {
-	x, pages := parseExtent(b), pagedBytes(parseLong(b))
-	return extent{x.offset - pages, x.length + pages}
+// span returns where a block is, together with the pages of its long value.
+func (b blockInfo) span() extent {
+	pages := pagedBytes(b.long)
+	return extent{b.offset - pages, b.length + pages}
 }
 
 // parseIndex checks that the blocks follow each other and fill dataBytes.
@@ -66,8 +69,9 @@ func parseIndex(encoded []byte, dataBytes int64) (x index, ok bool) {
 		if !e.next() {
 			return index{}, false
 		}
-		block := parseSpan(e.Value)
-		if block.offset != offset || parseLong(e.Value) < 0 || parseExtent(e.Value).length <= 0 || block.length <= 0 || block.length > dataBytes-offset {
+		info := parseInfo(e.Value)
+		block := info.span()
+		if block.offset != offset || info.long < 0 || info.length <= 0 || block.length <= 0 || block.length > dataBytes-offset {
 			return index{}, false
 		}
 		offset += block.length

@@ -55,7 +55,7 @@ func (w *Writer) endPage() {
 // Long returns the value of the current entry, which must be long. It lasts as long as the table.
 // Damage to it gives a BlockError.
 func (c *Cursor) Long() *io.SectionReader {
-	v := longValue{c.table, parseExtent(c.index.Value).offset, parseLong(c.index.Value)}
+	v := longValue{c.table, parseInfo(c.index.Value).offset, parseInfo(c.index.Value).long}
 	return io.NewSectionReader(v, 0, v.size)
 }
 

@@ -122,7 +122,7 @@ func (t *Table) ReadAhead(offset, length int64) {
 func (t *Table) ReadAheadAt(key []byte) {
 	var e entries
 	if t.index.seek(&e, key) {
-		x := parseExtent(e.Value)
+		x := parseInfo(e.Value).extent
 		t.ReadAhead(x.offset, x.length)
 	}
 }
@@ -165,7 +165,7 @@ func (t *Table) BytesBefore(key []byte) int64 {
 	if !t.index.seek(&e, key) {
 		return t.size
 	}
-	return parseSpan(e.Value).offset
+	return parseInfo(e.Value).span().offset
 }
 
 // Landmarks yields keys that are some blocks apart, in order. Each lasts until the next. It reads no block.
@@ -206,7 +206,7 @@ func (t *Table) LeastAge(from, to []byte) uint64 {
 	var e entries
 	least := ^uint64(0)
 	for more := t.index.seek(&e, from); more; more = bytes.Compare(e.Key, to) < 0 && e.next() {
-		least = min(least, parseAge(e.Value))
+		least = min(least, parseInfo(e.Value).age)
 	}
 	return least
 }
@@ -215,8 +215,8 @@ func (t *Table) LeastAge(from, to []byte) uint64 {
 func (t *Table) BytesYounger(age uint64) (n int64) {
 	var e entries
 	for e.start(t.index.encoded); e.next(); {
-		if parseAge(e.Value) < age {
-			n += parseSpan(e.Value).length
+		if parseInfo(e.Value).age < age {
+			n += parseInfo(e.Value).span().length
 		}
 	}
 	return n
