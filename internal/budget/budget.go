@@ -119,9 +119,13 @@ func (b *Budget) Gather() time.Duration {
 }
 
 // GiveWay returns the rest after a step of background work that takes turns as a long call, such as an index's build.
-// Turns alone leave the core no idle time, and if it is nearly full without them, live work then queues. b may be nil.
+// Turns alone leave the core no idle time, and if it is nearly full without them, live work then queues.
+// They would also give it half of what a repair could have, though that comes first. b may be nil.
 func (b *Budget) GiveWay(step time.Duration) time.Duration {
 	duty := min(max((b.spare()-crowdedBelow)/(giveWayBelow-crowdedBelow), dutyMin), 1)
+	if b.Shared() && b.Scheduler().copying() {
+		duty = dutyMin
+	}
 	return time.Duration(float64(min(step, chargeMax)) * (1/duty - 1))
 }
 

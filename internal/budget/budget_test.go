@@ -96,3 +96,19 @@ func TestABuildGivesWayOnlyOnACrowdedCoreAndNeverStops(t *testing.T) {
 		}
 	}
 }
+
+func TestABuildGivesWayToARepairThatSharesItsCore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = 10 * Slice
+		one := &Budget{Cores: 1, Live: &Scheduler{poll: func() {}}}
+		many := &Budget{Cores: 8, Live: one.Live}
+		pace := one.Live.Copy()
+		time.Sleep(Slice)
+		if pace.Yield(); one.GiveWay(step).Round(Slice) != 19*step || many.GiveWay(step) != 0 {
+			t.Errorf("beside a repair it rests for %s on one core, and %s on many", one.GiveWay(step), many.GiveWay(step))
+		}
+		if time.Sleep(time.Second); one.GiveWay(step) != 0 {
+			t.Errorf("beside a repair that waits for its line it rests for %s", one.GiveWay(step))
+		}
+	})
+}

@@ -48,6 +48,8 @@ type Scheduler struct {
 	longWork atomic.Int64 // nanoseconds so far
 	frames   atomic.Int64 // of edits, that links have brought so far
 	refused  atomic.Int64 // calls, since the last look at the sockets began
+	// copiedAt is when a Copy last had a turn.
+	copiedAt atomic.Pointer[time.Time]
 	// longSlice is a liveSlice for each core, up to a Slice. A crew needs only the first core that comes free, and each turn idles one for a moment.
 	longSlice time.Duration
 	gathers   bool // answers, on one core; on more that leaves cores idle
@@ -116,6 +118,16 @@ func (s *Scheduler) Copy() Pace {
 	p := s.Long()
 	p.keepsShare = true
 	return p
+}
+
+// copying reports whether a Copy is taking turns. One that waits for a thin line is not.
+func (s *Scheduler) copying() bool {
+	const within = 50 * Slice
+	if s == nil {
+		return false
+	}
+	at := s.copiedAt.Load()
+	return at != nil && time.Since(*at) < within
 }
 
 // Link returns the pace of a link's reader.
@@ -288,6 +300,7 @@ func (p *Pace) Yield() {
 		}
 		if p.s.wait(p.class, ""); p.keepsShare {
 			p.stretched = min((time.Since(p.resumed)-worked)/3, stretchedMax)
+			p.s.copiedAt.Store(new(time.Now()))
 		}
 		p.resumed = time.Now()
 	}
