@@ -219,8 +219,16 @@ func (d *drain) outlastsDelta(now standing, left uint64) bool {
 	}
 	delivering := float64(e.done) / e.working.Seconds()
 	arriving := float64(now.edits-e.edits) / time.Since(e.began).Seconds()
-	// The last state delta may only have been held up, and once writes have stopped the spool must keep to the bound.
-	const roundsMax = 10
-	took := e.after.took
-	return float64(left) > min(took, roundsMax*d.Round).Seconds()*delivering+took.Seconds()*arriving
+	return e.after.isOutdone(left, min(left, now.keys), delivering, arriving, d.Round)
+}
+
+// isOutdone reports whether another state delta like this one would be quicker than delivering so many edits, of so many
+// keys. It is given the edits that are delivered in a second, and those that arrive.
+func (last *awaitedDelta) isOutdone(edits, keys uint64, delivering, arriving float64, round time.Duration) bool {
+	// The last may only have been held up, and once writes have stopped the spool must keep to the bound.
+	// So it is believed only up to these. A record of a large store takes a crowded core 70 µs.
+	const roundsMax, recordTimeMax = 10, 100 * time.Microsecond
+	recordTime := min(last.took/time.Duration(max(last.edits, 1)), recordTimeMax)
+	next := min(last.took, roundsMax*round) + time.Duration(keys)*recordTime
+	return float64(edits) > next.Seconds()*delivering+last.took.Seconds()*arriving
 }

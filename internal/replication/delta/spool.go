@@ -53,12 +53,14 @@ type spool struct {
 	installed    *awaitedDelta
 	full         bool
 	bytes, edits int64
+	keys         *keySample // nil if the spool can never exceed the replica's log
 }
 
 // An awaitedDelta is what a spool knows of a state delta.
 type awaitedDelta struct {
 	sender causal.MemberID
 	clock  causal.Clock
+	edits  uint64 // that it brings
 	began  time.Time
 	took   time.Duration // until its install
 	// stopsAll says that nothing is to be delivered before the install. The spool's mu guards it.
@@ -82,7 +84,9 @@ func openSpool(ctx context.Context, opts *Options) *spool {
 			OnFailure: func(error) { s.stop() },
 		})
 	}
-	s.full = s.log == nil
+	if s.full = s.log == nil; limit > opts.Replica.Options().LogLimit {
+		s.keys = newKeySample()
+	}
 	return s
 }
 
@@ -120,22 +124,24 @@ type standing struct {
 	awaiting, full bool
 	installed      *awaitedDelta
 	bytes, edits   int64
+	keys           uint64 // about how many those edits are of, if they exceed the replica's log
 }
 
 func (s *spool) standing() standing {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return standing{s.awaited != nil, s.full, s.installed, s.bytes, s.edits}
+	return standing{s.awaited != nil, s.full, s.installed, s.bytes, s.edits, s.keys.count()}
 }
 
 // await takes the origins in which a state delta is ahead of the replica, from where that ends. It returns them.
 func (s *spool) await(sender causal.MemberID, offered causal.Clock) (gaps causal.Clock) {
-	gaps = s.replica.Origins().With(s.replica.Clock()).Lacking(offered)
+	clock := s.replica.Clock()
+	gaps = s.replica.Origins().With(clock).Lacking(offered)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.origins.Join(gaps)
 	s.gaps.Join(gaps)
-	s.awaited, s.installed = &awaitedDelta{sender: sender, clock: gaps, began: time.Now()}, nil
+	s.awaited, s.installed = &awaitedDelta{sender: sender, clock: gaps, edits: clock.Lacks(gaps), began: time.Now()}, nil
 	return gaps
 }
 
@@ -193,6 +199,7 @@ func (s *spool) append(e wal.Entry) (appended bool) {
 	defer s.mu.Unlock()
 	if s.full = !appended; appended {
 		s.origins.Raise(e.Last())
+		s.keys.add(e.Batch)
 		s.bytes, s.edits = s.bytes+int64(len(e.Batch)), s.edits+int64(e.Edits)
 	}
 	return appended
