@@ -64,6 +64,9 @@ type parcel struct {
 	// users keep the file open, and readers are the followers among them.
 	users, readers int
 	readAt         time.Time
+	// staging says that this member's own transfer still reads it, and staged counts the parts that that has taken.
+	staging bool
+	staged  int
 }
 
 // A parcelPart is where a part's two frames are in the file.
@@ -82,7 +85,7 @@ func (r *Receiver) keepParcel(ctx context.Context, l label) {
 	if file == nil {
 		return
 	}
-	p := &parcel{label: l, file: file, grown: make(chan struct{}), users: 1}
+	p := &parcel{label: l, file: file, grown: make(chan struct{}), users: 1, staging: true}
 	r.parcel.Store(p)
 	r.filling = p
 	r.Go(func() {
@@ -97,7 +100,7 @@ func (r *Receiver) keepParcel(ctx context.Context, l label) {
 func (p *parcel) worthKeeping(room int64, idle time.Duration) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !p.lost && p.size() < room && (!p.whole || p.readers > 0 || time.Since(p.readAt) < idle)
+	return !p.lost && p.size() < room && (p.staging || p.readers > 0 || time.Since(p.readAt) < idle)
 }
 
 // size needs mu.
@@ -136,9 +139,9 @@ func (p *parcel) release() {
 	}
 }
 
-// add keeps the next part. A parcel that cannot be written is lost, which costs only its followers' time.
-func (p *parcel) add(f partFrames, last bool) {
-	if p == nil || !p.use() {
+// add keeps the next part. A parcel that cannot be written is lost, which costs only time.
+func (p *parcel) add(f partFrames) {
+	if !p.use() {
 		return
 	}
 	defer p.release()
@@ -150,15 +153,15 @@ func (p *parcel) add(f partFrames, last bool) {
 	_, err := p.file.WriteAt(b, offset)
 	p.change(func() {
 		if p.lost = p.lost || err != nil; !p.lost {
-			p.parts, p.whole, p.readAt = append(p.parts, part), last, time.Now()
+			p.parts, p.whole = append(p.parts, part), f.last()
 		}
 	})
 }
 
-// end says that no more parts will come.
+// end says that no more parts will come, and that this member has done with them.
 func (p *parcel) end() {
 	if p != nil {
-		p.change(func() { p.lost = p.lost || !p.whole })
+		p.change(func() { p.lost, p.staging, p.readAt = p.lost || !p.whole, false, time.Now() })
 	}
 }
 

@@ -95,6 +95,13 @@ func (c *partCoder) parse(f partFrames) (p replica.Part, err error) {
 	return p, r.Done()
 }
 
+// last reports whether the frames say that they are the last part. It checks nothing else.
+func (f partFrames) last() bool {
+	r := codec.NewReader(f.rest)
+	r.Bytes()
+	return r.Bool()
+}
+
 func (f partFrames) send(conn *transport.Conn) error {
 	conn.Queue(wire.KindValues, f.values)
 	conn.Queue(wire.KindPart, f.rest)

@@ -262,14 +262,17 @@ func (r *Receiver) callSender(ctx context.Context, peer causal.MemberID, kind by
 }
 
 // hangUpIfHung frees the sender, which holds trimming for as long as it is pinged, once this member has
-// neither waited for it nor ended a slow sync for as long as a lease would wait, and twice what the last such sync took.
+// neither waited for it, staged a record nor ended a slow sync for as long as a lease would wait, and twice what the last
+// such sync took.
 func (r *Receiver) hangUpIfHung(ctx context.Context, conn *transport.Conn) {
 	type signs struct {
-		waited          time.Duration
-		received, syncs uint64
+		waited                  time.Duration
+		received, staged, syncs uint64
 	}
 	for last, idle := (signs{}), 0; signal.Sleep(ctx, r.Round); {
-		now := signs{conn.Waited(), conn.Traffic().Received.Load(), r.Replica.Volume().SlowSyncs()}
+		now := signs{
+			conn.Waited(), conn.Traffic().Received.Load(), r.Counters.RecordsReceived.Load(), r.Replica.Volume().SlowSyncs(),
+		}
 		if idle++; now != last {
 			last, idle = now, 0
 		} else if idle >= leaseRounds+int(2*r.Replica.Volume().SlowSyncTime()/r.Round) {
@@ -433,9 +436,10 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 	if err := in.Send(wire.KindProceed, appendAcceptance(nil, incoming.Offer.Full, named)); err != nil {
 		return connError{err}
 	}
+	next := r.partsFrom(in.Conn, incoming.Parts)
 	for counted := uint64(0); !incoming.Complete; {
 		r.shown.Store(&Progress{kind, incoming.Sender, incoming.Read, incoming.Offer.Records})
-		frames, err := receiveFrames(in.Conn)
+		frames, err := next()
 		if err != nil {
 			return connError{err}
 		}
@@ -443,7 +447,6 @@ func (r *Receiver) receiveParts(ctx context.Context, incoming *replica.IncomingD
 		if err != nil {
 			return err
 		}
-		r.filling.add(frames, part.Last)
 		if err := incoming.Add(part); err != nil {
 			return err
 		}

@@ -19,8 +19,10 @@ var errTooSlow = errors.New("its sender is hung or slow, and another may do bett
 type watchdog struct {
 	*progress.Watch
 	sample progress.Sample
-	barked bool
-	line   line
+	// unstaged is how many of the sample's bytes were only in a parcel.
+	unstaged uint64
+	barked   bool
+	line     line
 	// cut says that this member's line has been cut, and that the transfer has brought nothing since.
 	cut bool
 
@@ -61,6 +63,7 @@ func (r *Receiver) Review(ctx context.Context, peers []causal.MemberID) {
 	w.cut = w.line.isCut(&r.Options) || w.cut && bytes == w.bytes
 	w.sample.Waited, w.sample.Bytes = w.sample.Waited+max(0, waited-w.waited), w.sample.Bytes+bytes-w.bytes
 	w.waited, w.bytes, w.sample.Line = max(waited, w.waited), bytes, r.Traffic.Received.Load()
+	w.unstaged = r.parcel.Load().unstaged()
 	if up := r.Progress(); up != nil && up.Kind != "replay" {
 		w.sample.Done, w.sample.Total = up.Done, up.Total
 	}
@@ -76,12 +79,12 @@ func (r *Receiver) Review(ctx context.Context, peers []causal.MemberID) {
 	}
 }
 
-// Transferred returns the bytes that the incoming state delta has brought, or zero unless it is making progress.
+// Transferred returns the bytes that have been staged of the incoming state delta, or zero unless it is making progress.
 func (r *Receiver) Transferred() uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if w := r.watchdog; w != nil && w.Advancing(w.sample) {
-		return w.sample.Bytes
+		return w.sample.Bytes - min(w.unstaged, w.sample.Bytes)
 	}
 	return 0
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"depotledger.example/depot/internal/sim"
+	"depotledger.example/depot/internal/transfer"
 )
 
 const sideMembers = 7
@@ -137,4 +138,63 @@ func TestAMemberThatLacksWhatAParcelLeavesOutAsksForItsOwnStateDelta(t *testing.
 		check(c, c.Said("the parcel is not for this member"), "no member was offered a parcel that it could not use")
 		c.Converge()
 	})
+}
+
+// stallAHolder heals a split, and returns once the followers of a holder that can stage no more have installed.
+func stallAHolder(c *sim.Cluster) (holder *sim.Member, release func()) {
+	side, away := splitPastTheLogs(c)
+	holder = side[1]
+	c.Heal()
+	c.Await("all to be receiving", 40, every(side, isStaging))
+	release = holder.Disk.HangSyncs(transfer.IncomingDir + "/")
+	for _, follower := range side[3:5] {
+		c.Await("the install", 25, func() bool {
+			up := follower.Status().CatchUp
+			check(c, up == nil || up.Kind == "replay" || up.Peer == holder.Name, "%s has left its holder", follower.Name)
+			return follower.Clock().CoversAll(away.Clock())
+		})
+	}
+	check(c, !holder.Clock().CoversAll(away.Clock()), "the holder was not held up")
+	return holder, release
+}
+
+func TestASlowHolderDoesNotHoldUpItsFollowers(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sharing(), func(c *sim.Cluster) {
+		sentBefore := total(c.Members, recordsSent)
+		_, release := stallAHolder(c)
+		release()
+		c.Await("everything to spread", 25, func() bool { return c.Level() })
+		sent := total(c.Members, recordsSent) - sentBefore
+		check(c, sent < 2*changed, "%d records were sent from snapshots", sent)
+		c.Converge()
+	})
+}
+
+func TestAHolderThatLosesThePartsThatItHasYetToStageStillCatchesUp(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(c *sim.Cluster, holder *sim.Member, release func()){
+		"by a power cut": func(_ *sim.Cluster, holder *sim.Member, release func()) {
+			release()
+			holder.PowerCut()
+			holder.Start()
+		},
+		"by a full disk": func(c *sim.Cluster, holder *sim.Member, release func()) {
+			holder.Disk.SetCapacity(1)
+			c.Rounds(3)
+			holder.Disk.SetCapacity(1 << 40)
+			c.Rounds(3)
+			release()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sim.Run(t, sharing(), func(c *sim.Cluster) {
+				holder, release := stallAHolder(c)
+				fault(c, holder, release)
+				c.Await("everything to spread", 100, func() bool { return c.Level() })
+				c.Converge()
+			})
+		})
+	}
 }
