@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/replication/fork"
@@ -88,7 +89,10 @@ func (g *Gossip) PollKeepers(ctx context.Context, own causal.Head, heads []causa
 
 // askKeeper returns one keeper's findings on a request, or none if it is out of reach.
 // One that has a route and no link may be impossible to call, so it is asked along the route too.
-func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request []byte, asked int) []causal.Finding {
+// That costs a handshake at each hop, so it waits until the call has failed, or has had its head start.
+func (g *Gossip) askKeeper(
+	ctx context.Context, keeper causal.MemberID, request []byte, asked int, headStart time.Duration,
+) []causal.Finding {
 	var relay sync.WaitGroup
 	defer relay.Wait()
 	ctx, answered := context.WithCancel(ctx)
@@ -98,8 +102,13 @@ func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request 
 	linked := g.links[keeper] != nil
 	g.mu.Unlock()
 	var relayed []causal.Finding
+	calling, failed := context.WithTimeout(ctx, headStart)
+	defer failed()
 	if routed && !linked {
 		relay.Go(func() {
+			if <-calling.Done(); ctx.Err() != nil {
+				return
+			}
 			if answer, err := g.Ask(ctx, keeper, fork.Relayed(request)); err == nil {
 				if findings, err := fork.ParseRelayed(answer, asked); err == nil {
 					relayed = findings
@@ -111,24 +120,28 @@ func (g *Gossip) askKeeper(ctx context.Context, keeper causal.MemberID, request 
 	if conn, hangUp, err := g.call(ctx, keeper, wire.KindJudge, request); err == nil {
 		defer hangUp()
 		if findings, err := fork.HearFindings(conn, asked); err == nil {
+			answered()
 			return findings
 		}
 	}
+	failed()
 	relay.Wait()
 	return relayed
 }
 
 func (g *Gossip) pollKeepers(ctx context.Context, own causal.Head, heads []causal.Head) fork.Poll {
-	return g.poll(ctx, append(slices.Clone(g.keepers(own.Origin.Member())), own.Origin.Member()), own, heads)
+	return g.poll(ctx, append(slices.Clone(g.keepers(own.Origin.Member())), own.Origin.Member()), own, heads, 0)
 }
 
 // pollAuthor is pollKeepers with only the origin's own member, and with nobody if that has no route.
 func (g *Gossip) pollAuthor(ctx context.Context, own causal.Head, heads []causal.Head) fork.Poll {
 	unrouted := func(id causal.MemberID) bool { return !g.Reaches(id) }
-	return g.poll(ctx, slices.DeleteFunc([]causal.MemberID{own.Origin.Member()}, unrouted), own, heads)
+	return g.poll(ctx, slices.DeleteFunc([]causal.MemberID{own.Origin.Member()}, unrouted), own, heads, g.Round)
 }
 
-func (g *Gossip) poll(ctx context.Context, peers []causal.MemberID, own causal.Head, heads []causal.Head) (p fork.Poll) {
+func (g *Gossip) poll(
+	ctx context.Context, peers []causal.MemberID, own causal.Head, heads []causal.Head, headStart time.Duration,
+) (p fork.Poll) {
 	const patienceRounds = 10
 	ctx, cancel := context.WithTimeout(ctx, patienceRounds*g.Round)
 	defer cancel()
@@ -138,7 +151,7 @@ func (g *Gossip) poll(ctx context.Context, peers []causal.MemberID, own causal.H
 	request, answers := fork.AppendQuestions(nil, questions), make([][]causal.Finding, len(peers))
 	var calls sync.WaitGroup
 	for i, peer := range peers {
-		calls.Go(func() { answers[i] = g.askKeeper(ctx, peer, request, len(questions)) })
+		calls.Go(func() { answers[i] = g.askKeeper(ctx, peer, request, len(questions), headStart) })
 	}
 	calls.Wait()
 	for _, m := range g.Replica.Roster().Members() {

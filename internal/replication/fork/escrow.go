@@ -44,6 +44,7 @@ func (m *meeting) keepInEscrow(gaps []replica.HeadGap) error {
 
 // SettleEscrows has the keepers judge the gaps of each escrow, until ctx ends.
 func (g *Guard) SettleEscrows(ctx context.Context, round time.Duration) {
+	var asked []replica.Escrow // at the last poll
 	for pause, wait := 0, 0; signal.Sleep(ctx, round); wait-- {
 		escrows, err := g.Replica.Escrows(ctx)
 		switch {
@@ -52,8 +53,10 @@ func (g *Guard) SettleEscrows(ctx context.Context, round time.Duration) {
 		case len(escrows) == 0:
 			pause, wait = 0, 0
 		case wait <= 0:
+			asked = escrows
+			confirmed := g.askAuthors(ctx, escrows)
 			for _, e := range escrows {
-				g.settle(ctx, e)
+				g.settle(ctx, e, confirmed)
 			}
 			pause = min(max(2*pause, 1), pollRoundsMax)
 			wait = pause
@@ -65,7 +68,7 @@ func (g *Guard) SettleEscrows(ctx context.Context, round time.Duration) {
 		for _, e := range escrows {
 			if len(e.ToSalvage()) > 0 {
 				names.Suspect = append(names.Suspect, e.Name)
-			} else {
+			} else if slices.ContainsFunc(asked, func(then replica.Escrow) bool { return wasInVain(then, e) }) {
 				names.Unjudged = append(names.Unjudged, e.Name)
 			}
 		}
@@ -75,12 +78,18 @@ func (g *Guard) SettleEscrows(ctx context.Context, round time.Duration) {
 	}
 }
 
-// settle closes the gaps that a keeper confirms, and those that no member can ever judge.
+// wasInVain reports whether an escrow still waits for something that it did when it was last asked about.
+func wasInVain(then, now replica.Escrow) bool {
+	// Gaps are added at the end, and an escrow whose terms cannot be read has none.
+	return then.Name == now.Name && (len(now.Gaps) == 0 || slices.Contains(then.Gaps, now.Gaps[0]))
+}
+
+// settle closes the gaps that their authors have confirmed, those that a keeper does, and those that no member can ever judge.
 // A gap that is a fork makes its dots suspect, and stays, so that each start finds the fork again.
-func (g *Guard) settle(ctx context.Context, e replica.Escrow) {
+func (g *Guard) settle(ctx context.Context, e replica.Escrow, byAuthors map[replica.HeadGap]bool) {
 	var closed, open []replica.HeadGap
-	for _, gap := range e.Gaps { // one at a time, since a member that has been away for hours has one in every origin
-		if gap.Later.Counter > 0 && g.AskAuthor(ctx, gap.Later, []causal.Head{gap.Earlier}).Findings[0] == causal.Same {
+	for _, gap := range e.Gaps {
+		if byAuthors[gap] {
 			closed = append(closed, gap)
 		} else {
 			open = append(open, gap)
