@@ -13,6 +13,7 @@ import (
 	"depotledger.example/depot/client"
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/load"
+	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/report"
 	"depotledger.example/depot/internal/lab/seed"
 )
@@ -42,20 +43,27 @@ func (b Return) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 		if run.joiner = r.Cluster.Members()[b.Members]; b.Empty {
 			return nil
 		}
-		return seed.Write(ctx, run.joiner.DataDir(), r.plan.Catalog, seed.Past{})
+		return seed.Write(ctx, run.joiner.DataDir(), r.plan.Catalog, seed.Past{Indexed: records.IndexedFields[:b.extras().Indexes]})
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
 	var stalled, sending footprint
+	var unanswered time.Duration
 	done := f.Prolong()
 	err = r.drive(ctx, func(ctx context.Context) error {
 		defer done()
 		if err := r.until(ctx, start); err != nil {
 			return err
 		}
-		return run.startJoiner(ctx, r.plan.End()+r.Patience)
+		if err := run.startJoiner(ctx, r.plan.End()+r.Patience); err != nil || b.Empty {
+			return err
+		}
+		querying, stop := context.WithTimeout(ctx, r.plan.End()-r.plan.Now())
+		defer stop()
+		unanswered = b.extras().longestUnanswered(querying, run.client, r.plan.Sample.Prefix())
+		return nil
 	}, func(ctx context.Context) error {
 		return errors.Join(stalled.raise(ctx, r, start), sending.raise(ctx, r, r.plan.End()))
 	}, func(ctx context.Context) error {
@@ -75,11 +83,15 @@ func (b Return) Measure(ctx context.Context, log io.Writer) (*report.Sheet, erro
 	r.say("checking the records")
 	if err := errors.Join(run.compareEnds(ctx), f.Audit(ctx, run.client, b.Audit)); err != nil {
 		return nil, err
+	} else if err := b.extras().Verify(ctx, run.client, nil, r.plan); err != nil {
+		return nil, err
 	}
 	sheet := &report.Sheet{}
 	stalled.add(sheet, result, "_in_stall", report.Period{From: b.Warmup, To: start})
 	sending.add(sheet, result, "_after", report.Period{From: start, To: r.plan.End()})
-	run.addFigures(sheet, result)
+	if run.addFigures(sheet, result); b.extras().Indexes > 0 && !b.Empty {
+		sheet.Add("slowest_query", float64(unanswered.Milliseconds()), "ms, since it was current")
+	}
 	return sheet, nil
 }
 
