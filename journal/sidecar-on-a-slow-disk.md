@@ -24,6 +24,7 @@ If the window has lost its end, the sidecar has the peers' edits too, so the mem
 - It needs level 4, since release 3.0 would not read it.
 - The files go ten seconds after their last use, and at each purge, so that an erasure leaves nothing there.
 - A start removes a file that it cannot read. Its positions may be used again, and its sector may recover.
+- A start syncs a file that it needs, which a failed sync may have left in the cache alone. An erasure waits while such a file is kept. A second reading found that we had missed both.
 
 ## The figures
 

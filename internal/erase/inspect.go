@@ -73,7 +73,7 @@ func (s *Service) inspectSweep(r record, now epoch, again bool) (found []Finding
 	}
 	s.mu.Unlock()
 	switch {
-	case s.Replica.Engine.Damage().Any() || s.Replica.Log().Damaged():
+	case s.Replica.Engine.Damage().Any() || s.Replica.Log().Damaged() || s.Replica.Log().KeepsRolled():
 		return []Finding{passing("store", "its store or its log is damaged, and has yet to be repaired")}
 	case last.result == nil && s.Replica.Volume().Full():
 		return []Finding{{Place: "store", Detail: "its disk is too full for a rewrite: free some space"}}

@@ -72,7 +72,7 @@ func (l *Log) OwnBytesAfter(position uint64) (bytes int64) {
 }
 
 // Roll begins a new file in each stream, so that the entries written so far can be dropped without any later one.
-// The sidecar keeps none of them.
+// The sidecar keeps none of them, unless KeepsRolled says so.
 func (l *Log) Roll() error { return errors.Join(l.roll(l.window), l.roll(l.own), l.retireSidecar(0)) }
 
 // After is as a Log's.

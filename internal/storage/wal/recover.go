@@ -254,7 +254,7 @@ func (l *Log) resume(found foundLog) error {
 	} else if err := errors.Join(markUnwitnessed(l.opts), l.window.finish(found.window), l.own.finish(found.own)); err != nil {
 		return err
 	}
-	if err := l.sidecar.remove(found.uselessSidecars...); err != nil {
+	if err := l.resumeSidecar(found); err != nil {
 		return err
 	} else if err := l.window.resume(found.window); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type sidecar struct {
 	named     [2]bool                   // the file's name is durable
 	inherited bool                      // the files are from before this start, and may have what the streams have yet to be given
 	unusable  bool                      // a file could not be removed, and must never be read
+	found     [2][]byte                 // the blocks that a start has read, until it has resumed
+	overdue   atomic.Bool               // a roll has had to leave the files
 	block     []byte                    // reused between groups
 }
 
@@ -122,7 +125,7 @@ func (m *sidecar) read(file int) (entries []Entry, _ error) {
 	if h, ok := parseHeader(s.bytes(0, headerBytes), place{}); ok && h.coding == plainCoding {
 		if payload, ok := h.payload(s.bytes(0, h.size())); ok {
 			if all, sound := s.parseEntries(h, 0, payload); sound {
-				entries = all
+				entries, m.found[file] = all, s.bytes(0, h.size())
 			}
 		}
 	}
@@ -176,8 +179,20 @@ func (s *stream) fillFromSidecar(entries []Entry) {
 
 func byPosition(a, b Entry) int { return cmp.Compare(a.Position, b.Position) }
 
-// remove durably removes some files. A start does so with those that it could not read, before their positions are used
-// for other entries, since a sector may recover.
+// resumeSidecar removes the files that a start could not read, before their positions are used for other entries, since
+// a sector may recover. If the streams need the others, it writes those again, as finish does.
+func (l *Log) resumeSidecar(found foundLog) error {
+	m := &l.sidecar
+	err := m.remove(found.uselessSidecars...)
+	for file, block := range m.found {
+		if m.found[file] = nil; err == nil && block != nil && l.anyRepairable() {
+			err = m.store(file, false, bytes.Clone(block))
+		}
+	}
+	return err
+}
+
+// remove durably removes some files.
 func (m *sidecar) remove(files ...int) error {
 	removed := false
 	for _, file := range files {
@@ -201,12 +216,15 @@ func (l *Log) retireSidecar(unusedFor time.Duration) error {
 	}
 	return l.betweenWrites(func() error {
 		m := &l.sidecar
-		if !m.due(unusedFor) || m.inherited && (l.window.anyRepairable() || l.own.anyRepairable()) {
+		if !m.due(unusedFor) {
+			return nil
+		} else if m.overdue.Store(unusedFor == 0 || m.overdue.Load()); m.inherited && l.anyRepairable() {
 			return nil
 		} else if err := l.own.sync(); err != nil {
 			return err
 		} else if m.remove(0, 1) == nil { // they do no harm until the next try
 			m.usedAt.Store(nil)
+			m.overdue.Store(false)
 			m.inherited, m.block = false, nil
 			l.window.inSidecar.Store(nil)
 			l.own.inSidecar.Store(nil)
@@ -218,10 +236,14 @@ func (l *Log) retireSidecar(unusedFor time.Duration) error {
 // due reports whether the sidecar may have files, and has not been used for some time. It needs no lock.
 func (m *sidecar) due(unusedFor time.Duration) bool {
 	usedAt := m.usedAt.Load()
-	return usedAt != nil && time.Since(*usedAt) >= unusedFor
+	return usedAt != nil && (time.Since(*usedAt) >= unusedFor || m.overdue.Load())
 }
 
-func (s *stream) anyRepairable() bool {
-	_, _, found := s.firstRepairable()
-	return found
+// KeepsRolled reports whether the sidecar may still have entries from before the last Roll. It does until the streams are repaired.
+func (l *Log) KeepsRolled() bool { return l.sidecar.overdue.Load() }
+
+func (l *Log) anyRepairable() bool {
+	_, _, inWindow := l.window.firstRepairable()
+	_, _, inOwn := l.own.firstRepairable()
+	return inWindow || inOwn
 }

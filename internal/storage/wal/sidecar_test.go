@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -237,4 +238,47 @@ func TestTheSidecarGoesAtARollOrOnceItIsUnused(t *testing.T) {
 			}
 		})
 	}
+}
+
+// After a failed sync, the system's cache may have the sidecar's bytes and not the window's.
+func TestAStartSyncsASidecarThatAloneHasAnEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := afterSidecarSaves(t, 1)
+		path := sidecarPaths(t, files)[0]
+		block, err := disk.ReadFile(files, path)
+		must(t, errors.Join(err, disk.RemoveAll(files, path)))
+		disktest.Rewrite(t, files, segmentPaths(t, files)[0], func([]byte) []byte { return nil })
+		unsynced, err := files.Create(path)
+		must(t, err)
+		_, err = unsynced.Write(block)
+		must(t, errors.Join(err, unsynced.Close()))
+
+		files.Before(noRoomToRepair)
+		wantSaves(t, open(t, options(files, 1<<20)), "after a start", 1)
+		wantSaves(t, open(t, options(files.Crash(0, 0), 1<<20)), "after a power cut", 1)
+	})
+}
+
+// noRoomToRepair lets a stream make only empty files.
+func noRoomToRepair(op errorfs.Op) error {
+	if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, disk.TempSuffix) {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func TestTheLogSaysThatARollHasLeftASidecarWhichItStillNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := afterSidecarSaves(t, 2)
+		files.Before(noRoomToRepair)
+		l := open(t, options(files, 1<<20))
+		synctest.Wait()
+		if must(t, l.Roll()); !l.KeepsRolled() || len(sidecarPaths(t, files)) != 2 {
+			t.Errorf("before the repair it says %t of %v", l.KeepsRolled(), sidecarPaths(t, files))
+		}
+		files.Before(nil)
+		if wantBothCopies(t, l, "with room", 2); l.KeepsRolled() || len(sidecarPaths(t, files)) > 0 {
+			t.Errorf("after the repair it says %t of %v", l.KeepsRolled(), sidecarPaths(t, files))
+		}
+	})
 }
