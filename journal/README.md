@@ -91,6 +91,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Make being behind cheap, and shed relaying only for lateness](a-slow-member-keeps-up.md) | 2027-01-10 | In force |
 | [Carry packed batches on links, with a codebook that spreads as they do](packed-links.md) | 2027-01-10 | In force |
 | [Keep the plane, and try twins before rows](hiding-lost-packets.md) | 2027-01-10 | In force |
+| [Ask for fewer frames as soon as edits wait](short-of-a-core.md) | 2027-01-10 | In force |
 | [Keep one frame for each link, and stop tuning links](what-links-still-cost.md) | 2027-01-10 | In force |
 | [Take a group's backlog once, and hedge at no silent link](backlogs-once.md) | 2027-01-08 | In force, but a backlog now comes by [the same cursors](cursors-and-credit.md) |
 | [Restart BBR on a link that keeps no queue](real-packets.md) | 2027-01-08 | In force |

@@ -31,13 +31,14 @@ type lastRound struct {
 // keepTicking gives the core its ticks, until Close.
 func (g *Gossip) keepTicking() {
 	silence := func(peer causal.MemberID) time.Duration { return g.links[peer].conn.Silence() }
+	unread := func(peer causal.MemberID) time.Duration { return g.links[peer].conn.Unread() }
 	traffic := func(peer causal.MemberID) protocol.Traffic {
 		conn := g.links[peer].conn
 		bytes := conn.Traffic()
 		return protocol.Traffic{Sent: bytes.Sent.Load(), Received: bytes.Received.Load(), Waited: conn.Waited()}
 	}
 	for next := time.Now(); signal.Sleep(g.ctx, time.Until(next)); {
-		tick := protocol.Tick{Silence: silence, Traffic: traffic}
+		tick := protocol.Tick{Silence: silence, Unread: unread, Traffic: traffic}
 		for _, w := range g.Replica.Waits() {
 			tick.Blocked = append(tick.Blocked, protocol.Blocked(w))
 		}

@@ -22,7 +22,6 @@ import (
 	"depotledger.example/depot/internal/lab/records"
 	"depotledger.example/depot/internal/lab/seed"
 	"depotledger.example/depot/internal/replication/packing"
-	"depotledger.example/depot/internal/replication/protocol"
 	"depotledger.example/depot/internal/replication/wire"
 	"depotledger.example/depot/internal/roster"
 )
@@ -101,7 +100,7 @@ func Start(ctx context.Context, config Config) (*Feeder, error) {
 			member := f.Origins[writer][0].Member()
 			wanted, f.outlets[member] = append(wanted, member), p
 		}
-		f.peers = append(f.peers, p)
+		f.peers, p.relayed = append(f.peers, p), wanted[1:]
 		if err := p.subscribe(wanted, f.Seeded.Clock); err != nil {
 			f.Close()
 			return nil, err
@@ -226,7 +225,9 @@ func (f *Feeder) Run(ctx context.Context, plan load.Plan, rate float64, member *
 			beats, beatAt = beats+1, plan.Now()+heartbeat
 			for _, p := range f.peers {
 				if p.queueEdits(); beats%4 == int(p.id)%4 {
-					p.queueSummary(protocol.Message{}, summary)
+					p.queueSummary(f.reroute(p), summary)
+				} else {
+					p.queueMessage(f.reroute(p))
 				}
 				err = errors.Join(err, p.conn.Flush())
 			}
@@ -278,7 +279,7 @@ func (f *Feeder) level(ctx context.Context, member *client.Client) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for origin, last := range f.clock {
-		if p := f.outlets[origin.Member()]; p != nil && p.has[origin] != last {
+		if p := f.outlets[origin.Member()]; p != nil && !p.shuns && p.has[origin] != last {
 			return false
 		}
 	}

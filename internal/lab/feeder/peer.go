@@ -24,8 +24,8 @@ import (
 // linkTimeout outlasts any pause of a member that is given more than it can take.
 const linkTimeout = time.Minute
 
-// lingerSaturated is as in protocol.Tuning.
-const lingerSaturated = 125 * time.Millisecond
+// lingerSlack keeps a turn that comes a little early from being missed.
+const lingerSlack = 5 * time.Millisecond
 
 // A peer plays one neighbour. It says only as much of the protocol as keeps a link live, and keeps to its credit.
 type peer struct {
@@ -41,6 +41,9 @@ type peer struct {
 	unsent  []*made
 	owes    bool // as it last said
 	sentAt  time.Time
+	// relayed are the members whose edits it takes from the member, unless it shuns that as a relay.
+	relayed []causal.MemberID
+	shuns   bool
 
 	// mu guards what the member has said.
 	mu     sync.Mutex
@@ -132,6 +135,28 @@ func (p *peer) subscribe(members []causal.MemberID, clock causal.Clock) error {
 	return p.conn.Flush()
 }
 
+// reroute returns the message of a heartbeat. It leaves a relay that is overloaded, as if it had another way to those
+// edits, and comes back with all that the clock covers.
+func (f *Feeder) reroute(p *peer) (m protocol.Message) {
+	p.mu.Lock()
+	shuns := p.status.Load >= protocol.DefaultTuning(time.Second, linkTimeout).Overloaded
+	p.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if shuns == p.shuns {
+		return m
+	}
+	for _, member := range p.relayed {
+		if m.Interests = append(m.Interests, protocol.Interest{Member: member, Edits: !shuns}); !shuns {
+			has := f.clock.OfMember(member)
+			m.From = append(m.From, has.Dots()...)
+			p.has.Join(has)
+		}
+	}
+	m.From, p.shuns = causal.ClockOf(m.From).Dots(), shuns
+	return m
+}
+
 // keepAlive pings until the link ends, which its reader reports. A member closes a link after seconds of silence,
 // so the pings wait for nothing else: not for the stream to begin, for the member's status, or for crews that outlast the stream.
 func (p *peer) keepAlive() {
@@ -146,7 +171,7 @@ func (p *peer) queueEdits() {
 	const frameBytes = 16 << 10 // where a lane cuts one
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.status.Load == protocol.Saturated && !p.owes && time.Since(p.sentAt) < lingerSaturated {
+	if !p.owes && time.Since(p.sentAt) < p.status.Linger-lingerSlack {
 		return
 	}
 	for p.sentAt = time.Now(); len(p.unsent) > 0 && !p.credit.Stalled(); p.frame = p.frame[:0] {

@@ -102,6 +102,9 @@ func (t *Translator) Close() {
 	t.Replays.release(t)
 }
 
+// lingerLongest is more than a core ever grants.
+const lingerLongest = time.Second
+
 // ParseMessage reads a peer's message.
 func (t *Translator) ParseMessage(payload []byte, clocks *abridge.Abridger) (protocol.Message, error) {
 	m, err := parseMessage(payload, clocks)
@@ -123,6 +126,9 @@ func (t *Translator) ParseMessage(payload []byte, clocks *abridge.Abridger) (pro
 	}
 	t.heard, t.heardAt, t.gap = message{phase: m.phase}, time.Now(), t.gap || m.gap
 	t.heard.Status, t.heard.SentAt, t.heard.Starved = m.Status, m.SentAt, m.Starved
+	if m.Load == protocol.Saturated && m.Phase == protocol.Live && !m.Thin { // which is how release 3.0 asks
+		m.Linger = lingerLongest
+	}
 	return m.Message, nil
 }
 

@@ -84,6 +84,7 @@ type Core struct {
 	heavy   heavyStreams
 	flaps   flaps
 	load    load
+	intake  intake
 	outlet  outlet
 	arrears arrears
 	moves   moves
@@ -99,7 +100,7 @@ func New(config Config) *Core {
 	c.Replica = withSpool{config.Replica, &c.spool}
 	c.routes = NewRoutes(c.Self, c.routeChanged)
 	c.dialer, c.load, c.outlet = dialer{c: c}, load{c: c}, outlet{c: c}
-	c.arrears = arrears{c: c}
+	c.arrears, c.intake = arrears{c: c}, intake{c: c}
 	c.heavy = heavyStreams{c: c, until: map[causal.MemberID]time.Time{}}
 	c.flaps = flaps{c: c, peers: map[causal.MemberID]flap{}}
 	c.hedges = hedges{c: c, active: map[causal.MemberID]hedge{}, allowance: float64(c.HedgeBurst)}
@@ -178,12 +179,12 @@ func (c *Core) Take(now time.Time, peer causal.MemberID) Outbound {
 	m.Status, m.SentAt = c.statusFor(l), now.Sub(l.opened)
 	m.Received, m.Starved = l.flow.Received-l.flow.told, l.flow.starved
 	c.takeReports(l, m)
-	if out.Send = !m.empty() || m.Status != l.statusTold || m.Received >= ackBytes; out.Send {
+	if out.Send = !m.empty() || l.timeDue || m.Status != l.statusTold || m.Received >= ackBytes; out.Send {
 		l.flow.told = l.flow.Received
 	} else {
 		m.Received = 0 // the writer may send it all the same, to tell of a gap
 	}
-	l.statusTold = m.Status
+	l.statusTold, l.timeDue = m.Status, false
 	out.Paused, out.Limits, out.Old = c.pauses(l), l.status.Limits, c.round.before
 	out.Heartbeat, out.Linger = c.heartbeat(c.status), c.lingerTo(l)
 	return out
@@ -200,11 +201,15 @@ func (c *Core) NextTick() time.Time {
 // tick watches for origins that stand still, and a few times a round looks at everything else.
 func (c *Core) tick(e Tick) {
 	for _, l := range c.links {
+		if e.Unread != nil {
+			l.unreadFor = e.Unread(l.peer)
+		}
 		if l.silence = e.Silence(l.peer); c.load.patient() && slices.Contains(e.Crawling, l.peer) {
 			l.silence = 0 // its own bytes fill the line, and any other way would begin that frame again
 		}
 	}
 	c.crawling = len(e.Crawling)
+	c.load.judge()
 	e.Blocked = c.unspooled(e.Blocked)
 	c.hedges.tick(e.Blocked)
 	for _, b := range e.Blocked {
@@ -216,7 +221,6 @@ func (c *Core) tick(e Tick) {
 		return
 	}
 	c.lookAt = c.now.Add(c.Round / looksPerRound)
-	c.load.judge()
 	c.countBehind()
 	c.priceSpool()
 	c.judgeReturns()
@@ -228,6 +232,9 @@ func (c *Core) tick(e Tick) {
 		c.judgeLink(l)
 		c.reviewBacklog(l)
 		c.remind(l)
+		if c.round.busy && (l.status.Load >= c.Overloaded || l.status.Linger > 0) {
+			l.timeDue, l.woken = true, true // it sends too little to be acknowledged, and times its intake by messages
+		}
 		if len(l.leaving) > 0 && !c.worthAwaiting(l) {
 			c.release(l, slices.Collect(maps.Keys(l.leaving)))
 		}

@@ -54,6 +54,9 @@ type (
 	Tick struct {
 		// Silence returns how long a link has been waiting for a byte.
 		Silence func(peer causal.MemberID) time.Duration
+		// Unread, unless it is nil, returns how long a link's reader has been away from its socket. One that is stuck,
+		// as behind a disk that has stalled, reads no message that could show the delay.
+		Unread func(peer causal.MemberID) time.Duration
 		// Traffic, unless it is nil, returns what a link has carried so far.
 		Traffic func(peer causal.MemberID) Traffic
 		Blocked []Blocked

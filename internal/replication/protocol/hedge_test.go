@@ -167,24 +167,9 @@ func TestOnlyALinkWithAnOverloadedEndLingersLonger(t *testing.T) {
 		t.Errorf("the lingers are %d and %d times the usual", stretch(sound), stretch(overloaded))
 	}
 	r.fillCores()
-	r.queueFor(2*r.PromptWithin, 2)
-	if stretch(sound) != r.LingerStretch {
-		t.Errorf("with a full core, the linger is %d times the usual", stretch(sound))
-	}
-}
-
-func TestALinkLingersLongestForALivePeerWhoseEditsQueueForItsCore(t *testing.T) {
-	r := newRig(t)
-	for i, s := range []Status{{Load: Saturated}, {Load: Saturated, Behind: true}, {Load: Saturated, Thin: true},
-		{Load: Saturated - 1}} {
-		peer := causal.MemberID(2 + i)
-		r.connect(peer, s, nil)
-		if linger := r.Take(r.at, peer).Linger; linger > r.LingerSaturated || (linger > r.LingerMax) != (i < 2) {
-			t.Errorf("for a peer that is %+v the linger is %s", s, linger)
-		}
-		if r.NoteOwes(peer, true); r.Take(r.at, peer).Linger > r.LingerMax {
-			t.Errorf("edits that wait for the credit of a peer that is %+v have the longest linger", s)
-		}
+	r.queueFor(50*time.Millisecond, 2)
+	if r.queueFor(0, 5); stretch(sound) != r.LingerStretch {
+		t.Errorf("while it is overloaded, the linger is %d times the usual", stretch(sound))
 	}
 }
 

@@ -32,6 +32,7 @@ type link struct {
 	quiet     bool      // it has missed its heartbeats
 	failedAt  time.Time // when it was last quiet
 	delay     queueDelay
+	unreadFor time.Duration // as in Tick.Unread
 	flow      flow
 	slowUntil time.Time
 	lateUntil time.Time
@@ -73,6 +74,7 @@ type link struct {
 	unsettled  map[causal.MemberID]revision
 	reports    []causal.MemberID // oldest first
 	reportsDue bool
+	timeDue    bool // a message, even if it has only SentAt
 	owed       Outbound
 	woken      bool
 
@@ -132,7 +134,7 @@ func (c *Core) receive(l *link, m *Message) {
 	if l.delay.note(c.now.Sub(l.opened), m.SentAt); l.delay.latest > c.LateAfter {
 		l.lateUntil = c.now.Add(c.Calm)
 	}
-	c.load.hear(l)
+	l.woken = l.woken || l.status.Linger != m.Linger
 	l.woken = l.woken || l.status.Phase != m.Phase || l.status.Spooling != m.Spooling || l.status.Limits != m.Limits
 	if m.Owes && !l.owes {
 		l.oweAcks()

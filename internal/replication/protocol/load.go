@@ -14,39 +14,25 @@ type load struct {
 	score Load
 
 	cores   float64 // percent that no repair could have: a running mean, since flushes come and go
+	latest  float64 // the same, in the last round
 	clients float64 // percent, by its own edits in the last round
-	// queued is the share of messages that have waited for longer than a detour takes: a running mean too, of each
-	// round's heard and waited.
-	queued        float64
-	heard, waited int
 	// These are the soonest end of an overload, and the end of edits queueing here or around.
 	overloadedUntil, patientUntil time.Time
-}
-
-// hear is told of each message.
-func (d *load) hear(l *link) {
-	if d.heard++; l.delay.latest > d.c.PromptWithin && l.backlog == nil {
-		d.waited++
-	}
 }
 
 func (d *load) measure(spare float64, ownEdits uint64) {
 	const rounds = 4 // that the mean is over
 	c := d.c
-	d.cores += (100*(1-spare) - d.cores) / rounds
-	d.queued += (float64(d.waited)/float64(max(1, d.heard)) - d.queued) / rounds
-	d.heard, d.waited = 0, 0
+	d.latest = 100 * (1 - spare)
+	d.cores += (d.latest - d.cores) / rounds
 	d.clients = float64(c.Overloaded) * float64(ownEdits) / (float64(c.HeavyEdits) * c.Round.Seconds())
 	d.judge()
 }
 
-// judge sets the score. One late link is that link's trouble, but if most are late it is this member's.
+// judge sets the score.
 func (d *load) judge() {
-	c, late, overloaded, saturated := d.c, 0, 0, 0
+	c, overloaded, saturated := d.c, 0, 0
 	for _, l := range c.links {
-		if l.delay.latest > c.LateAfter && l.backlog == nil {
-			late++
-		}
 		if l.status.Load >= c.Overloaded {
 			overloaded++
 		}
@@ -54,15 +40,18 @@ func (d *load) judge() {
 			saturated++
 		}
 	}
+	c.intake.measure()
 	// A full core whose work can wait is as good a relay as any, and each member that sheds adds a hop for many.
-	cores := d.cores
-	if d.score >= c.Overloaded && d.queued < c.QueuedMin {
+	cores := min(d.cores, float64(c.Overloaded-1))
+	waits := c.intake.peak >= c.ShedAfter || d.score >= c.Overloaded && c.intake.peak > c.WaitMin
+	switch {
+	case waits && d.latest >= float64(c.Relieved):
+		cores = max(d.cores, float64(c.Overloaded))
+	case d.score >= c.Overloaded:
 		cores = min(cores, float64(c.Relieved-1))
-	} else if d.queued < c.QueuedMax {
-		cores = min(cores, float64(c.Overloaded-1))
 	}
 	score := Load(min(max(cores, d.clients), float64(Saturated-1)))
-	if late > max(1, len(c.links)/2) {
+	if c.intake.wait > c.LateAfter {
 		score = Saturated
 	}
 	if score == Saturated || saturated > len(c.links)/4 {

@@ -10,13 +10,18 @@ import (
 	"depotledger.example/depot/internal/replication/stability"
 )
 
+// hearLate sends messages that have waited for some time.
+func (r *rig) hearLate(wait time.Duration, peers ...causal.MemberID) {
+	for _, peer := range peers {
+		r.step(Received{peer, Message{Status: r.peers[peer], SentAt: r.at.Sub(r.link(peer).opened) - wait}})
+	}
+}
+
 // queueFor plays some rounds with a full core, in which every message waits for some time.
 func (r *rig) queueFor(wait time.Duration, rounds int) {
 	for range rounds {
 		r.at = r.at.Add(r.Round)
-		for _, peer := range slices.Sorted(maps.Keys(r.peers)) {
-			r.step(Received{peer, Message{Status: r.peers[peer], SentAt: r.at.Sub(r.link(peer).opened) - wait}})
-		}
+		r.hearLate(wait, slices.Sorted(maps.Keys(r.peers))...)
 		r.step(Round{Round: stability.Round{Clock: causal.Clock{}}, Spare: 0})
 	}
 }
@@ -36,10 +41,10 @@ func TestASaturatedMemberSendsSeldomButOnLinksThatWaitForItsCredit(t *testing.T)
 func TestAFullCoreShedsItsRelayingOnlyWhileItsMessagesWait(t *testing.T) {
 	r := relayed(t)
 	sheds := func() bool { return r.told[near].Load >= r.Overloaded }
-	if r.queueFor(r.PromptWithin/2, 20); sheds() {
+	if r.queueFor(r.WaitMin, 20); sheds() {
 		t.Error("it sheds though it is prompt")
 	}
-	if r.queueFor(2*r.PromptWithin, 1); !sheds() {
+	if r.queueFor(r.WaitMax, 1); !sheds() {
 		t.Error("it relays though its messages wait")
 	}
 	if r.queueFor(0, int(r.Calm/r.Round)); !sheds() {

@@ -61,6 +61,8 @@ type Status struct {
 	// Queued says that its bytes to this peer are held up on the way.
 	Queued bool
 	Load   Load
+	// Linger, unless it is zero, is what it asks of its links while edits wait for it (intake.go).
+	Linger time.Duration
 	// Serving counts the other members that wait for its state deltas, or for its replays.
 	Serving uint8
 	// DeltaFrom is the sender of its incoming delta, if that is known.
@@ -137,7 +139,7 @@ func (m *Message) Append(b []byte, clocks *abridge.Abridger) []byte {
 	if b = codec.AppendBool(b, m.Receipt != nil); m.Receipt != nil {
 		b = clocks.Append(codec.AppendUint(b, m.Receipt.Taken), m.Receipt.Parked)
 	}
-	return codec.AppendUint(codec.AppendUint(b, m.Room), m.Pace)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, m.Room), m.Pace), m.Linger.Milliseconds())
 }
 
 // ParseMessage reads what Append wrote.
@@ -167,6 +169,7 @@ func ParseMessage(payload []byte, clocks *abridge.Abridger) (m Message, err erro
 		m.Receipt = &Receipt{min(r.Uint(), 1<<62), clocks.Read(r)}
 	}
 	m.Room, m.Pace = min(r.Uint(), 1<<40), min(r.Uint(), 1<<40)
+	m.Linger = time.Duration(min(r.Uint(), 1<<40)) * time.Millisecond
 	return m, r.Done()
 }
 

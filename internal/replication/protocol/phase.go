@@ -81,7 +81,7 @@ func (c *Core) review() {
 	s := Status{
 		Phase: c.Phase(), Behind: c.behind(), Spooling: c.spooling(), DeltaFrom: c.repair.delta.sender,
 		Ready: c.nodeState.Ready, Busy: c.round.busy, Thin: c.outlet.thin(),
-		Load: c.load.score, Serving: uint8(min(c.round.sending, math.MaxUint8)),
+		Load: c.load.score, Linger: c.intake.linger(), Serving: uint8(min(c.round.sending, math.MaxUint8)),
 	}
 	s.NoReplay = len(c.repair.long) > 0 && (!s.Spooling || c.repair.delta.anotherFollows)
 	if s.takesEdits() && (!c.status.takesEdits() || s.Phase != c.status.Phase) {

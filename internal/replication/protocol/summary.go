@@ -132,25 +132,30 @@ func (c *Core) forgetRetired() {
 // time: see journal/tuning-by-simulation.md.
 func (c *Core) Linger() time.Duration { return max(c.round.linger, c.LingerMin) }
 
-// lingerOf stretches the linger for a link with an overloaded end. That member relays little, so few others
-// wait, and frames are the one cost that it can still be spared. A multiple keeps the links' lingers in step.
+// lingerOf returns a link's linger, with what either end asks for (intake.go).
 func (c *Core) lingerOf(l *link) time.Duration {
-	linger := c.Linger()
-	if max(c.status.Load, l.status.Load) < c.Overloaded {
-		return linger
-	}
-	return linger * max(1, min(time.Duration(c.LingerStretch), c.longestLinger()/linger))
+	return c.stretch(l, max(c.status.Linger, l.status.Linger))
 }
 
-// lingerTo is lingerOf for what this member sends. A member whose edits are queueing shows none the later for a long
-// linger, and a few large frames cost it least, either way. But credit, and the edits that wait for it, must be prompt.
-// See journal/starved-members.md.
+// lingerTo is lingerOf for what this member sends. Credit, and the edits that wait for it, must be prompt.
 func (c *Core) lingerTo(l *link) time.Duration {
-	saturated := func(s Status) bool { return s.Load == Saturated && s.Phase == Live && !s.Thin }
-	if (saturated(l.status) || saturated(c.status) && !l.owes) && !l.isOwed {
-		return max(c.lingerOf(l), c.LingerSaturated/c.Linger()*c.Linger())
+	switch {
+	case l.isOwed:
+		return c.stretch(l, 0)
+	case l.owes:
+		return c.stretch(l, l.status.Linger)
 	}
 	return c.lingerOf(l)
+}
+
+// stretch returns a multiple of the linger, which keeps the links' lingers in step. An overloaded end relays little,
+// so few others wait for it, and it is spared some frames even if it has not asked.
+func (c *Core) stretch(l *link, asked time.Duration) time.Duration {
+	linger := c.Linger()
+	if max(c.status.Load, l.status.Load) >= c.Overloaded {
+		asked = max(asked, min(time.Duration(c.LingerStretch)*linger, c.longestLinger().Truncate(linger)))
+	}
+	return max(linger, min(asked.Round(linger), max(c.LingerSaturated, c.LingerMax).Truncate(linger)))
 }
 
 func (c *Core) longestLinger() time.Duration {

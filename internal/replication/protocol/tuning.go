@@ -41,8 +41,11 @@ type Tuning struct {
 	LingerMin, LingerMax, LingerPerMember time.Duration
 	// A link with an overloaded end lingers LingerStretch times as long, if that is within the same bounds.
 	LingerStretch int
-	// A link to a saturated peer lingers for about LingerSaturated.
-	LingerSaturated time.Duration
+	// A member whose messages wait for over WaitMin, while its cores are at least Occupied, asks for a longer linger,
+	// up to LingerSaturated. From ShedAfter it is overloaded too, unless its cores are under Relieved.
+	// It remembers a wait of up to WaitMax, which fades by WaitHalfLife.
+	WaitMin, ShedAfter, WaitMax, WaitHalfLife, LingerSaturated time.Duration
+	Occupied                                                   Load
 
 	// A member's edits are also taken from a second neighbour, for HedgeFor, once others have
 	// waited for them for BlockedAfter, or while their link is silent for SilentAfter beyond its linger.
@@ -71,10 +74,6 @@ type Tuning struct {
 	// Others avoid relaying by a member from the load Overloaded, until it is under Relieved.
 	// They differ by about what that saves it, or it would take up relaying only to be saturated again.
 	Overloaded, Relieved Load
-	// A full core overloads a member only once QueuedMax of its messages wait for longer than PromptWithin, and
-	// until under QueuedMin do.
-	PromptWithin         time.Duration
-	QueuedMin, QueuedMax float64
 	// HeavyEdits a second from its own clients make a member overloaded, however it copes.
 	HeavyEdits int
 
@@ -120,8 +119,9 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 		BridgeSettle: 2 * round, BridgeTrial: 10 * round, BridgeLife: 60 * round, BridgeHops: 6,
 		SearchRounds: 12, IdleSearchRounds: 16,
 
-		FrameEdits: 16, FramesMax: 1200, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10, LingerStretch: 2,
-		LingerSaturated: min(125*ms, round/8),
+		FrameEdits: 16, FramesMax: 1200, LingerMin: min(5*ms, round/4), LingerMax: min(50*ms, round/4), LingerPerMember: ms / 10,
+		LingerStretch: 2, WaitMin: 23 * ms, ShedAfter: 35 * ms, WaitMax: 100 * ms, WaitHalfLife: 4 * round,
+		LingerSaturated: min(125*ms, round/8), Occupied: 25,
 
 		BlockedAfter: 75 * ms, SilentAfter: 85 * ms, HedgeFor: round, HedgeTick: min(25*ms, round/looksPerRound), SteadyBatches: 200,
 		HedgeShare: 0.02, HedgeBurst: 12_000,
@@ -130,7 +130,6 @@ func DefaultTuning(round, timeout time.Duration) Tuning {
 
 		Detour: 3, LateAfter: max(round/4, 200*ms), SlowAfter: max(round, 400*ms), QuietAfter: 400 * ms,
 		Stall: 3 * round, Calm: 10 * round, FlapWindow: 60 * round, Overloaded: 88, Relieved: 65, HeavyEdits: 3000,
-		PromptWithin: 50 * ms, QueuedMin: 0.02, QueuedMax: 0.08,
 
 		QueuedAfter: max(round*7/10, 500*ms), ThinFor: 300 * round, ThinRate: 4 << 20, SpareWait: 2 * round, SpareHops: 6,
 		Span: 10 * round,

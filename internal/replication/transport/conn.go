@@ -146,6 +146,15 @@ func (c *Conn) Silence() time.Duration {
 	return c.wire.waiting()
 }
 
+// Unread returns for how long nothing has been reading the socket.
+func (c *Conn) Unread() time.Duration {
+	w := c.wire
+	if w.waitingSince.Load() != 0 {
+		return 0
+	}
+	return time.Since(w.opened) - time.Duration(w.readEnded.Load())
+}
+
 // Stuck returns for how long a write has waited for its window with nothing acknowledged, and no Receive beside it.
 // dead says that this is twice the silence that is borne, or that a later handshake shows the line not to be to blame.
 // That proves nothing at an end which sends more than its peer may be ready to read.

@@ -247,3 +247,25 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+func TestAConnectionIsUnreadFromTheEndOfOneReadUntilTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e Endpoint
+		c, far := e.pipe(t)
+		defer c.Close()
+		received := make(chan error)
+		go func() {
+			_, _, err := c.Receive(1)
+			received <- err
+		}()
+		if time.Sleep(time.Second); c.Unread() != 0 {
+			t.Errorf("it is unread for %s while its reader waits", c.Unread())
+		}
+		if _, err := far.Write([]byte{1, 0}); errors.Join(err, <-received) != nil {
+			t.Fatal("no frame has crossed")
+		}
+		if time.Sleep(2 * time.Second); c.Unread() != 2*time.Second {
+			t.Errorf("two seconds after a frame it is unread for %s", c.Unread())
+		}
+	})
+}

@@ -58,6 +58,7 @@ type wire struct {
 	timeout      time.Duration
 	opened       time.Time
 	waitingSince atomic.Int64 // after opened; zero when not reading
+	readEnded    atomic.Int64 // after opened
 	waited       atomic.Int64 // in the reads that have ended
 	bearsStalls  atomic.Bool
 	gatherer     *gatherer // may be nil
@@ -121,6 +122,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 			g.readAt = now.Add(waited)
 		}
 	}
+	w.readEnded.Store(int64(now.Sub(w.opened) + waited))
 	w.waitingSince.Store(0)
 	w.waited.Add(int64(waited))
 	w.own.Received.Add(uint64(n))

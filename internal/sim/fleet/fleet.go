@@ -17,8 +17,6 @@ import (
 const (
 	// settle is the time for links and routes to form, before the first edit.
 	settle = 2 * time.Second
-	// drain is the time that the last timed edit has to get everywhere.
-	drain = 1500 * time.Millisecond
 	// starvedSlowness is that of a member with a tenth of a core.
 	starvedSlowness = 10
 )
@@ -75,7 +73,7 @@ func runTraced(s Setting, tuning protocol.Tuning, trace tracer) (Result, error) 
 	f.at(f.timedFrom(), f.meter.begin)
 	f.at(f.timedUntil(), f.meter.end)
 	f.planFaults()
-	for f.agenda.events[0].at <= f.timedUntil()+drain || f.meter.awaitsAgreement() || f.LoadOn > 0 && !f.recovery.done {
+	for f.agenda.events[0].at <= f.timedUntil()+f.Drain || f.meter.awaitsAgreement() || f.LoadOn > 0 && !f.recovery.done {
 		e := f.agenda.next()
 		f.now = e.at
 		e.do()

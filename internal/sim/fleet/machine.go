@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 )
 
@@ -15,12 +16,18 @@ type machine struct {
 	slowness float64
 	stolen   float64
 
+	// The host takes more than its usual share until crowdEnd, or less.
+	crowded  bool
+	crowdEnd time.Duration
+	spells   *rand.Rand
+
 	jobs   []func()
 	freeAt time.Duration
 	// pauseAt is when the next pause begins. Compaction runs until spellEnd, or rests until then.
 	pauseAt, spellEnd time.Duration
 	compacting        bool
 	allowance         float64 // the share of the core that it may take
+	noLull            bool    // edits are waiting, so it has no turn
 	// used is the time spent on jobs, lost the time of pauses, and reviewed their sum at the last round.
 	used, lost, reviewed time.Duration
 }
@@ -28,7 +35,8 @@ type machine struct {
 func newMachine(f *fleet, slowness, stolen float64) *machine {
 	const fastest = 0.75
 	c := &machine{f: f, slowness: max(slowness, fastest), stolen: stolen, pauseAt: math.MaxInt64, allowance: f.Compaction}
-	if stolen > 0 {
+	c.spells = rand.New(rand.NewPCG(f.Seed, uint64(2+len(f.members))))
+	if c.crowded = len(f.members)%2 == 0; stolen > 0 {
 		c.pauseAt = c.betweenPauses()
 	}
 	return c
@@ -64,7 +72,24 @@ func (c *machine) pause() {
 
 func (c *machine) betweenPauses() time.Duration {
 	sigma := math.Log(float64(c.f.PauseP99)/float64(c.f.Pause)) / z99
-	return c.f.exponential(scale(c.f.Pause, math.Exp(sigma*sigma/2)*(1-c.stolen)/c.stolen))
+	stolen := c.stolenNow()
+	return c.f.exponential(scale(c.f.Pause, math.Exp(sigma*sigma/2)*(1-stolen)/stolen))
+}
+
+// stolenNow has a source of chance of its own, so that a seed's spells are the same whatever the protocol does.
+func (c *machine) stolenNow() float64 {
+	const most, swingMax = 0.8, 0.9
+	if c.f.StolenSpell == 0 {
+		return c.stolen
+	}
+	for c.crowdEnd <= c.f.now {
+		c.crowded, c.crowdEnd = !c.crowded, c.crowdEnd+scale(c.f.StolenSpell, 0.5+c.spells.Float64())
+	}
+	swing := max(0, min(swingMax*c.stolen, most-c.stolen))
+	if c.crowded {
+		return c.stolen + swing
+	}
+	return c.stolen - swing
 }
 
 // charge adds to the cost of the job in hand.
@@ -92,7 +117,7 @@ func (c *machine) background() float64 {
 		}
 		c.spellEnd += f.exponential(mean)
 	}
-	if c.compacting {
+	if c.compacting && !c.noLull {
 		return c.allowance
 	}
 	return 0

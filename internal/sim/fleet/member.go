@@ -18,6 +18,12 @@ type member struct {
 	replica replica
 	writer  writer
 
+	// beating says that a beat waits for the core. The last that read all there was came at readAt.
+	beating    bool
+	readAt     time.Duration
+	reading    []*end
+	readsFirst int
+
 	receivedBytes uint64 // by all its links
 
 	core    *protocol.Core // nil while it is not running
@@ -50,7 +56,11 @@ func (m *member) start() {
 		m.step(f.ids)
 		m.step(protocol.NodeState{Ready: true})
 		m.round()
-		m.tick()
+		if m.beating = false; f.Beats {
+			m.beat()
+		} else {
+			m.tick()
+		}
 	})
 }
 
@@ -156,7 +166,9 @@ func (m *member) tick() {
 		Blocked: m.replica.blocked(),
 	})
 	m.writer.wake() // for heartbeats
-	m.doAt(m.core.NextTick().Sub(epoch), m.tick)
+	if !m.f.Beats {
+		m.doAt(m.core.NextTick().Sub(epoch), m.tick)
+	}
 }
 
 func (m *member) round() {
@@ -241,7 +253,7 @@ func (m *member) drop(e *end) {
 // hear handles what one write of a peer has brought.
 func (m *member) hear(e *end, p *packet) {
 	f, peer := m.f, idOf(e.far.m.index)
-	m.machine.charge(f.FrameCost)
+	m.machine.charge(f.FrameCost + time.Duration(f.ByteCost*float64(p.bytes)))
 	if p.message != nil {
 		m.machine.charge(f.EntryCost * time.Duration(entries(p.message)))
 		m.step(protocol.Received{Peer: peer, Message: *p.message})

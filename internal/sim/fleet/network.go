@@ -71,9 +71,10 @@ func (n *nic) spendOnRepair(f *fleet, bytes int) {
 
 // A packet is one write to a connection. With nothing in it, it is a ping.
 type packet struct {
-	message *protocol.Message
-	spans   []span
-	bytes   int // on the wire, once it is sent
+	message   *protocol.Message
+	spans     []span
+	bytes     int // on the wire, once it is sent
+	arrivesAt time.Duration
 }
 
 func (p *packet) edits() (n int) {
@@ -99,6 +100,7 @@ type end struct {
 	severed   bool // a write has been lost to a cut
 
 	unread  []*packet
+	onWay   []*packet // takes the place of unread, if links are read on a beat
 	heardAt time.Duration
 }
 
@@ -134,7 +136,7 @@ func (e *end) close() {
 
 // silence returns how long the reader has been waiting for a byte.
 func (e *end) silence() time.Duration {
-	if len(e.unread) > 0 {
+	if len(e.unread) > 0 || e.hasArrived() {
 		return 0
 	}
 	return e.m.f.now - e.heardAt
@@ -156,7 +158,7 @@ func (e *end) send(p *packet) int {
 	}
 	packets := 1 + bytes/f.PacketBytes
 	bytes += packets * packetBytes
-	m.machine.charge(f.FrameCost + f.SendCost*time.Duration(edits))
+	m.machine.charge(f.FrameCost + f.SendCost*time.Duration(edits) + time.Duration(f.ByteCost*float64(bytes)))
 	if e.sentAt, e.severed = f.now, !e.crosses(); e.severed {
 		return bytes
 	}
@@ -164,7 +166,11 @@ func (e *end) send(p *packet) int {
 	m.nic.sent, m.nic.frames = m.nic.sent+int64(bytes), m.nic.frames+1
 	m.nic.upFreeAt = max(m.nic.upFreeAt, m.machine.freeAt) + m.nic.takes(bytes)
 	e.arrivesAt = max(e.arrivesAt, m.nic.upFreeAt+f.delayed(e.roundTrip/2)+e.stall(packets, idle))
-	f.at(e.arrivesAt, func() { e.far.arrive(p) })
+	if p.arrivesAt = e.arrivesAt; f.Beats {
+		e.far.onWay = append(e.far.onWay, p)
+	} else {
+		f.at(e.arrivesAt, func() { e.far.arrive(p) })
+	}
 	return bytes
 }
 

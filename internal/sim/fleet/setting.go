@@ -18,6 +18,7 @@ type Setting struct {
 	Duration time.Duration `default:"10s" help:"Timed load."`
 	Sample   float64       `default:"300" help:"Follow this many edits a second to every replica."`
 	Seed     uint64        `default:"1" help:"What all chance follows from."`
+	Drain    time.Duration `default:"1500ms" help:"The time that the last timed edit has to get everywhere."`
 	Scale    float64       `default:"1" help:"How many edits one modelled edit stands for. A run is then up to that many times quicker, and its latencies coarser."`
 
 	Faults   `embed:"" group:"Faults"`
@@ -76,6 +77,10 @@ type Machines struct {
 	SendCost  time.Duration `default:"1us" help:"To put an edit in a frame."`
 	SaveCost  time.Duration `default:"600us" help:"To read and save an edit of the member's own, with its client's share."`
 	FrameCost time.Duration `default:"60us" help:"To send a frame, and again to receive it."`
+	ByteCost  float64       `default:"0" help:"Nanoseconds for each byte on the wire, at each end."`
+	Beats     bool          `help:"Read the links on a beat, as a busy member with one core does."`
+	WakeCost  time.Duration `default:"0s" help:"To wake for a beat."`
+	LookCost  time.Duration `default:"0s" help:"For each busy connection to be looked at in a beat."`
 	ScanCost  time.Duration `default:"20ns" help:"For each link to pass over an edit in the log."`
 	ReadCost  time.Duration `default:"1300ns" help:"To find and read an edit that was not sent as it came."`
 	PassCost  time.Duration `default:"15ns" help:"For a link that is behind to pass over an edit in the log's files."`
@@ -92,12 +97,13 @@ type Machines struct {
 
 	Filled float64 `default:"0" help:"The share of the members whose spare time all goes to work that can wait, as to an index that is behind."`
 
-	Stolen     float64       `default:"0.03" help:"The share of time for which the median core is paused, by its host or by the collector."`
-	StolenSkew float64       `default:"16" help:"The worst core's share over that."`
-	Pause      time.Duration `default:"3ms" help:"The median pause."`
-	PauseP99   time.Duration `default:"30ms" name:"pause-p99" help:"The 99th percentile of pauses."`
-	Sync       time.Duration `default:"2ms" help:"The median fsync."`
-	SyncP99    time.Duration `default:"20ms" name:"sync-p99" help:"The 99th percentile of fsyncs."`
+	Stolen      float64       `default:"0.03" help:"The share of time for which the median core is paused, by its host or by the collector."`
+	StolenSkew  float64       `default:"16" help:"The worst core's share over that."`
+	StolenSpell time.Duration `default:"0s" help:"Hosts take up to twice their share, and then as much less, in spells of about this long. 0 is evenly."`
+	Pause       time.Duration `default:"3ms" help:"The median pause."`
+	PauseP99    time.Duration `default:"30ms" name:"pause-p99" help:"The 99th percentile of pauses."`
+	Sync        time.Duration `default:"2ms" help:"The median fsync."`
+	SyncP99     time.Duration `default:"20ms" name:"sync-p99" help:"The 99th percentile of fsyncs."`
 }
 
 func (s Setting) check() error {
@@ -111,7 +117,8 @@ func (s Setting) check() error {
 		min(s.PacketBytes, s.EditBytes, s.Together) <= 0:
 		return errors.New("rates and sizes must be above zero")
 	case min(s.Duration, s.RoundTrip, s.CompactionSpell, s.Pause, s.Sync) <= 0 || min(s.Warmup, s.CutAt, s.CutFor,
-		s.KillAt, s.KillFor, s.Backlog, s.Split, s.TroubleFor, s.LoadOn, s.FirstCall, s.OutageEvery) < 0:
+		s.KillAt, s.KillFor, s.Backlog, s.Split, s.TroubleFor, s.LoadOn, s.FirstCall, s.OutageEvery,
+		s.Drain, s.StolenSpell) < 0:
 		return errors.New("times must be above zero")
 	case min(s.Scale, s.Skew, s.Slowest, s.StolenSkew) < 1 || s.PauseP99 < s.Pause || s.SyncP99 < s.Sync:
 		return errors.New("the worst of anything cannot be better than its median")

@@ -15,6 +15,7 @@ func TestMain(m *testing.M) {
 		"TestAnOverloadedFleetGoesOnTakingAllThatItCanAndIsThenLiveAgain",
 		"TestTheHalvesOfAFleetAreLiveAgainUnderLoadAfterASplitThatOutlastsTheLogs",
 		"TestMembersWhoseCoresAreFullOfWorkThatCanWaitGoOnRelaying",
+		"TestMembersThatLoseTheirCoresInSpellsKeepUpByAskingForFewerFrames",
 		"TestNoPairOfTroublesTrapsTheFleet",
 		"TestASeedReplaysExactly",
 		"TestHedgesGoRoundPathsThatFallSilent",

@@ -104,7 +104,11 @@ func (w *writer) flush() {
 		}
 	}
 	if w.due = busy; busy {
-		m.doAt(m.nextMultiple(m.core.Linger()), w.flush)
+		next := m.nextMultiple(m.core.Linger())
+		if f.Beats {
+			next++ // after the beat
+		}
+		m.doAt(next, w.flush)
 	}
 }
 
