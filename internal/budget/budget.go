@@ -27,8 +27,9 @@ const (
 var floors = [...]float64{Repair: 0.2, Indexing: 0.1, Compaction: 0.03, Scrubbing: 0.01}
 
 // idleKept is the share of the cores that the tasks of each priority leave idle. With less than a repair
-// leaves, live work queues. The others can wait, and so leave room for bursts too. See journal/a-full-core.md.
-var idleKept = [...]float64{Repair: 0.15, Indexing: 0.15, Compaction: 0.28, Scrubbing: 0.33}
+// leaves, live work queues. Compaction and scrubbing can wait, and so leave room for bursts too. See journal/a-full-core.md.
+// An index that is behind refuses queries, and works only in lulls, so it leaves hardly any.
+var idleKept = [...]float64{Repair: 0.15, Indexing: 0.03, Compaction: 0.28, Scrubbing: 0.33}
 
 const (
 	// chargeMax bounds what one slice is charged. A longer one was waiting for something.

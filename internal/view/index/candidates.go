@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
 )
 
@@ -38,7 +39,7 @@ func (w *walker) enlist(entry, key, state []byte, first bool) error {
 // addCandidates reads the documents that wait, and adds those that match to the page. It may end the page at any of them.
 func (w *walker) addCandidates() error {
 	pg, all := w.page, w.candidates
-	pg.pace.waited(overlap(len(all), func(i int) { all[i].record, all[i].err = pg.now.Read(all[i].key) }))
+	pg.pace.waited(signal.Overlap(len(all), func(i int) { all[i].record, all[i].err = pg.now.Read(all[i].key) }))
 	if !pg.q.counts() {
 		pg.answer.Items = slices.Grow(pg.answer.Items, len(all))
 	}

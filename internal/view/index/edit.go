@@ -8,6 +8,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/view/selector"
 )
 
@@ -19,6 +20,9 @@ type edit struct {
 	steps    []document.Step
 	// opaque says that the edit may do more than its patch and its cuts show.
 	opaque bool
+	// record is its document's, at the follower's moment, if it has been read ahead.
+	record    store.Record
+	hasRecord bool
 }
 
 // parse finds the edit's steps, given its decoded patch. It leaves them out if the patch has none of some quoted names.

@@ -228,15 +228,21 @@ func (ix *index) follows(key string) bool {
 
 // applyEdit changes a document's row by an edit alone, and reports whether it could.
 func (ix *index) applyEdit(e *edit, old *row) bool {
-	if e.position <= ix.rereadTo || e.position <= ix.emptiedAt && old.sameCells(&row{}) {
-		return false // the row may have this edit already, and a later one that removed its value
-	}
-	next := row{cells: old.cells}
-	known := ix.follow(e, &next)
+	next, known := ix.rowAfter(e, old)
 	if known {
 		ix.replace(e.Key, old, &next, e.position)
 	}
 	return known
+}
+
+// rowAfter returns what an edit makes of a row, unless that takes a read of the document.
+func (ix *index) rowAfter(e *edit, old *row) (next row, known bool) {
+	if e.position <= ix.rereadTo || e.position <= ix.emptiedAt && old.sameCells(&row{}) {
+		return next, false // the row may have this edit already, and a later one that removed its value
+	}
+	next.cells = old.cells
+	known = ix.follow(e, &next)
+	return next, known
 }
 
 // follow changes a row as an edit does. If that takes a read of the document it returns false, and the row is of no use.
@@ -266,7 +272,13 @@ func (f *follower) reread(e *edit, now *kv.Moment, rows []*lookup) {
 			rows[i].ix.replace(key, &rows[i].old, &next, e.position)
 		}
 	}
-	if err := now.Document(f.set.ctx, key, replace); errors.As(err, new(dictionary.Undecodable)) {
+	var err error
+	if e.hasRecord {
+		err = now.Merge(f.set.ctx, key, e.record, replace)
+	} else {
+		err = now.Document(f.set.ctx, key, replace)
+	}
+	if errors.As(err, new(dictionary.Undecodable)) {
 		replace(nil)
 	} else if err != nil {
 		for _, r := range rows {

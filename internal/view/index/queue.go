@@ -6,9 +6,12 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/kv"
+	"depotledger.example/depot/internal/signal"
+	"depotledger.example/depot/internal/storage/store"
 )
 
-// Edits are followed a few dozen at a time, in stages: all are parsed, then all their rows are read, and then all are written.
+// Edits are followed a few dozen at a time, in stages: all are parsed, then all their rows are read, then the documents
+// that are needed, and then all are written.
 // So the reads that must wait for the disk can overlap.
 const (
 	queueLookupsMax = 32
@@ -21,7 +24,8 @@ type queue struct {
 	used    int
 	lookups []lookup // in the order of their edits
 	bytes   int
-	waited  time.Duration // for rows from the disk, ever
+	waited  time.Duration // for rows and documents from the disk, ever
+	needy   []*edit       // only memory for readDocuments
 }
 
 // A lookup is one index's part in an edit.
@@ -78,6 +82,7 @@ func (f *follower) drain(now *kv.Moment, indexes []*index) {
 		ix.commit() // the rows that edits have carried
 	}
 	q.readRows()
+	q.readDocuments(now)
 	var unknown []*lookup
 	for i := range q.lookups {
 		l := &q.lookups[i]
@@ -100,7 +105,8 @@ func (f *follower) drain(now *kv.Moment, indexes []*index) {
 	}
 	for _, e := range q.edits[:min(q.used+1, len(q.edits))] { // which would keep their patches and the log's buffers alive
 		clear(e.steps)
-		e.Edit = nil
+		e.record.Close()
+		e.Edit, e.record, e.hasRecord = nil, store.Record{}, false
 	}
 	clear(q.lookups)
 	q.used, q.lookups, q.bytes = 0, q.lookups[:0], 0
@@ -108,9 +114,27 @@ func (f *follower) drain(now *kv.Moment, indexes []*index) {
 
 // readRows overlaps the reads, since one at a time from a disk cannot keep up with the full load.
 func (q *queue) readRows() {
-	q.waited += overlap(len(q.lookups), func(i int) {
+	q.waited += signal.Overlap(len(q.lookups), func(i int) {
 		if l := &q.lookups[i]; !l.again {
 			l.read()
 		}
+	})
+}
+
+// readDocuments overlaps the reads of the records that some index is sure to need. Whoever needs one meets any error again.
+func (q *queue) readDocuments(now *kv.Moment) {
+	needy := q.needy[:0]
+	for i := range q.lookups {
+		l := &q.lookups[i]
+		if l.again || l.err != nil || l.edit.position <= l.old.readAt || len(needy) > 0 && needy[len(needy)-1] == l.edit {
+			continue
+		} else if _, known := l.ix.rowAfter(l.edit, &l.old); !known {
+			needy = append(needy, l.edit)
+		}
+	}
+	q.needy = needy
+	q.waited += signal.Overlap(len(needy), func(i int) {
+		record, err := now.Read(needy[i].Key)
+		needy[i].record, needy[i].hasRecord = record, err == nil
 	})
 }

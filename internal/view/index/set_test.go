@@ -95,6 +95,34 @@ func TestRowsAreReadManyAtOnceFromASlowDisk(t *testing.T) {
 	})
 }
 
+func TestDocumentsThatMustBeReadAreReadManyAtOnce(t *testing.T) {
+	withDepot(t, func(t *testing.T, d *depot) {
+		d.fill(200)
+		d.declare("by-uses", "/uses")
+		var reading, overlapped atomic.Int64
+		d.indexes.Paused(func() {
+			d.Compact()
+			for n := range 100 { // no increment says what its counter comes to
+				d.patch(fmt.Sprintf("%04d", n), fmt.Sprintf(`{"uses":{"$inc":%d}}`, n+1))
+			}
+			d.Files.Before(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, storeDir) {
+					overlapped.Add(min(reading.Add(1)-1, 1))
+					time.Sleep(time.Millisecond)
+					reading.Add(-1)
+				}
+				return nil
+			})
+		})
+		byUses := indextest.Case{Where: "{}", Query: index.Query{Group: "/uses"}}
+		if _, err := byUses.Pages(d.ask); err != nil || overlapped.Load() < 80 {
+			t.Errorf("of the reads of 100 documents, %d began during another: %v", overlapped.Load(), err)
+		}
+		d.Files.Before(nil)
+		d.check(byUses)
+	})
+}
+
 func TestAPageWaitsOnceForASlowDisk(t *testing.T) {
 	withDepot(t, func(t *testing.T, d *depot) {
 		const readTime = time.Second / 8

@@ -1,4 +1,4 @@
-package index
+package signal
 
 import (
 	"sync"
@@ -6,12 +6,12 @@ import (
 	"time"
 )
 
-// overlap calls read with each number below n, so that the reads which must wait for the disk do so together.
+// Overlap calls read with each number below n, so that the reads which must wait for the disk do so together.
 // It returns how long it has waited for those, after it had begun the last.
 //
 // One spare goroutine is always ready to go on with the rest. On one core it runs only if another blocks, so reads of cached pages cost no more than in a loop.
 // It does not wait for a spare that has taken no read, since the collector and all else that is ready would have the core first.
-func overlap(n int, read func(i int)) (waited time.Duration) {
+func Overlap(n int, read func(i int)) (waited time.Duration) {
 	var (
 		next      atomic.Int64
 		reads     sync.WaitGroup
