@@ -18,7 +18,7 @@ import (
 // changesAReplica matches the full names of the methods that change a store's records or a log's entries.
 var changesAReplica = regexp.MustCompile(`/storage/(store\.Batch\)\.\w+|store\.Draft\)\.Replace` +
 	`|store\.Store\)\.(NewBatch|Ingest|Outdate|Mend\w+|BeginIncarnation|SupplyRetirements|ForgetRetirements)` +
-	`|wal\.Log\)\.(Append|Reserve|TryReserve|Trim|KeepAfter|Inherit))$`)
+	`|wal\.Log\)\.(Append|Reserve|TryReserve|Overdraw|Trim|KeepAfter|Inherit))$`)
 
 // ownStorage has the methods with which a package writes a store or a log which is no running replica's.
 var ownStorage = map[string]string{

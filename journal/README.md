@@ -241,6 +241,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Let a starved member put off all that can wait](a-starved-member.md) | 2027-01-10 | In force |
 | [Do the work that can wait only in lulls](work-in-lulls.md) | 2027-01-10 | In force |
 | [Let the watches' reader parse only what may match, and fetch the origins' tables](what-a-slow-member-spends.md) | 2027-01-10 | In force |
+| [Go on applying edits while the disk stalls](a-disk-that-stalls.md) | 2027-01-10 | In force |
 | [Overlap five more cache misses, and stop tuning an edit](what-an-edit-still-costs.md) | 2027-01-10 | In force |
 | [Time an edit against release 3.0 again, and make no large run yet](the-cost-of-an-edit-against-release-3.md) | 2027-01-10 | In force |
 | [Read on a beat from 5,000 edits a second, and send on it](a-beat-for-fewer-edits.md) | 2027-01-09 | In force |

@@ -234,7 +234,8 @@ func (d *delivery) deliver(a *arrival) bool {
 	}
 	if d.group == nil && d.err == nil {
 		d.room = max(len(a.form.Plain), int(min(groupBytesMax, d.eng.opts.LogLimit/16)))
-		if d.err = d.eng.lock.reserve(d.ctx, d.room); d.err == nil {
+		live := d.eng.opts.EditTime()-a.Time < liveAge.Milliseconds()
+		if d.err = d.eng.lock.reserve(d.ctx, d.room, live); d.err == nil {
 			d.group = d.eng.newGroup()
 		}
 	}

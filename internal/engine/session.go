@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"slices"
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -27,26 +26,6 @@ func (eng *Engine) End() uint64 {
 		return min(eng.applied.Load(), eng.durable())
 	}
 	return eng.applied.Load()
-}
-
-// Narrowed is given a position up to which edits may have changed some keys. While a write waits for room, or a sync hangs, it returns that of the last which has.
-func (eng *Engine) Narrowed(position uint64, shown func(key string) bool) (last uint64) {
-	if position <= eng.durable() || !eng.volume.Waiting() && !eng.log.Hung() {
-		return position
-	}
-	for cursor := eng.log.From(eng.durable() + 1); cursor.Position() <= position; {
-		entries, err := cursor.Next()
-		if err != nil || len(entries) == 0 {
-			return position
-		}
-		for _, entry := range entries {
-			b, _ := causal.ParseBatch(entry.Batch) // it was parsed on its way in
-			if entry.Position <= position && (entry.Hole() || slices.ContainsFunc(b.Edits, func(e causal.Edit) bool { return shown(e.Key) })) {
-				last = entry.Position
-			}
-		}
-	}
-	return last
 }
 
 // Session returns a moment no earlier than anything shown so far.

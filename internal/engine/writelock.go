@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"time"
 
 	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/disk"
@@ -28,7 +29,16 @@ type writeLock struct {
 	held chan struct{}
 	// nextWriter is held by the one local write that is waiting for the lock.
 	nextWriter signal.Mutex
+	// stalled says that the log has had no room since a reservation waited for stallAfter. The lock guards it.
+	stalled bool
 }
+
+const (
+	// The disk has stalled once a reservation has waited for stallAfter.
+	stallAfter = 50 * time.Millisecond
+	// An edit that is under liveAge old is of the live stream, and not of a backlog.
+	liveAge = 5 * time.Second
+)
 
 // LockToWrite is Lock for a local write, which first waits behind the other local writes. In one queue with
 // hundreds of them, a link would deliver only one frame for all their turns, and the member would fall ever further behind.
@@ -82,10 +92,25 @@ func (l *writeLock) awaitRoom(ctx context.Context) bool {
 }
 
 // reserve is wal.Log.Reserve, but gives up on a full disk: its caller has the write lock, and may be the reader of a link.
-func (l *writeLock) reserve(ctx context.Context, size int) error {
+//
+// Live edits do not wait for a disk that has stalled. A backlog does, or on a slow disk it would keep seconds of
+// writing ahead of every save.
+func (l *writeLock) reserve(ctx context.Context, size int, live bool) error {
 	eng := l.eng
 	if fits, err := eng.log.TryReserve(size); fits || err != nil {
+		l.stalled = false
 		return err
+	}
+	if live && !l.stalled {
+		briefly, cancel := context.WithTimeout(ctx, stallAfter)
+		defer cancel()
+		if eng.log.Reserve(briefly, size) == nil {
+			return nil
+		}
+		l.stalled = ctx.Err() == nil
+	}
+	if live && l.stalled && !eng.volume.Waiting() && eng.log.Overdraw(size) {
+		return nil
 	}
 	roomy, cancel := eng.volume.UnlessFull(ctx)
 	defer cancel()
@@ -101,11 +126,11 @@ func (l *writeLock) reserve(ctx context.Context, size int) error {
 func (l *writeLock) reserveOwn(ctx context.Context, size int) error {
 	const footprint = 3 // the log sets aside half as much again, for each of two copies
 	if size < groupBytesMax {
-		return l.reserve(ctx, size)
+		return l.reserve(ctx, size, true)
 	} else if footprint*int64(size) > l.eng.volume.Room() {
 		return ErrDiskFull
 	}
-	err := l.reserve(ctx, size)
+	err := l.reserve(ctx, size, false)
 	if err != nil { // as under a quota, which the free space does not show
 		_, _ = l.eng.log.TryReserve(0) // the log seeks room only for the last reservation
 	}

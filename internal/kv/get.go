@@ -50,7 +50,7 @@ func (db *DB) readItem(ctx context.Context, key string, withContext bool, how re
 			return Item{}, 0, err
 		}
 	}
-	position = db.eng.Narrowed(max(position, db.eng.EditedAt(key)), func(edited string) bool { return edited == key })
+	position = db.eng.SyncedToShow(key, position)
 	how.at, how.frontier = &at, frontier
 	item, err = db.item(ctx, key, record, how)
 	return item, position, err

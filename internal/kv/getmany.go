@@ -77,7 +77,7 @@ func (m *manyReader) rereadTouched(ctx context.Context, isTouched func(key strin
 	if len(touched) == 0 {
 		return nil
 	}
-	m.position = max(m.position, m.db.eng.Narrowed(head, func(edited string) bool { return slices.Contains(m.keys, edited) }))
+	m.position = max(m.position, m.db.eng.Narrowed(head, "", func(edited string) bool { return slices.Contains(m.keys, edited) }))
 	slices.SortFunc(touched, func(i, j int) int { return strings.Compare(m.keys[i], m.keys[j]) })
 	how := reading{frontier: eng.Completed(frontier)}
 	for _, i := range touched {

@@ -86,7 +86,7 @@ func (m *Moment) Sync(ctx context.Context, position uint64, items []Item) (engin
 		position = m.Position
 	}
 	_, session, err := m.db.viewPage(ctx, func() (Page, uint64, error) {
-		return Page{Items: items}, m.db.eng.Narrowed(position, document.IsKey), nil
+		return Page{Items: items}, m.db.eng.Narrowed(position, document.Prefix, document.IsKey), nil
 	})
 	return session, err
 }

@@ -192,7 +192,7 @@ func (db *DB) scan(ctx context.Context, q Query, among Shortlister) (_ Page, pos
 		p.page.Next, err = p.last, nil // the next page meets it, unless it has been repaired by then
 	}
 	q.Until = cmp.Or(p.page.Next, q.Until) // only edits of the keys that the page has been through need be durable
-	return p.page, db.eng.Narrowed(position, q.Keys().Holds), err
+	return p.page, db.eng.Narrowed(position, q.Prefix, q.Keys().Holds), err
 }
 
 // A pageMaker makes one page.

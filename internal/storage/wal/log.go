@@ -36,7 +36,7 @@ const (
 	LimitMin = 16 << 10
 	// segmentBytesMax bounds what a seek must read past, and a restart scan.
 	segmentBytesMax = 8 << 20
-	// unwrittenBytesMax bounds the entries that wait for the disk.
+	// unwrittenBytesMax bounds the entries that wait for the disk, but for an Overdraw.
 	unwrittenBytesMax = 4 << 20
 	// entryBytes is roughly what an Entry takes in memory beside its bytes, and more than it does on the disk.
 	entryBytes = 96
@@ -328,6 +328,13 @@ func (l *Log) recent(position uint64) (entries []Entry, inMemory bool) {
 	}
 	entries = l.tail.from(position)
 	return entries[:min(len(entries), readEntriesMax)], len(entries) > 0
+}
+
+// InMemory reports whether the entries from a position on can be read without the disk.
+func (l *Log) InMemory(position uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.tail.first() <= position
 }
 
 // Appended returns a channel that is closed by the next Append.

@@ -30,10 +30,8 @@ func (l *Log) TryReserve(size int) (bool, error) {
 	if l.err != nil {
 		return false, l.err
 	}
-	// Own entries are written twice, and a segment is left for headers and indexes.
-	used, twice := l.limited()+l.unwritten, 2*int64(size)
-	if used > 0 && used+twice > l.opts.Limit-l.window.segmentBytes || l.unwritten >= unwrittenBytesMax {
-		l.roomWanted = twice
+	if !l.hasRoomFor(size) || l.unwritten >= unwrittenBytesMax {
+		l.roomWanted = 2 * int64(size)
 		l.toShed.Send()
 		if l.unwritten > 0 { // an idle write would only wake this again
 			l.toWrite.Send()
@@ -52,6 +50,27 @@ func (l *Log) TryReserve(size int) (bool, error) {
 	}
 	l.withdrawPromises()
 	return false, nil
+}
+
+// Overdraw is for a caller whose reservation the disk has kept waiting. It reports whether the entries may be appended
+// all the same, with no blocks set aside for them. They then wait in the tail's memory, so that a disk which stalls
+// for some seconds holds up only their sync. A log with little memory never allows that, and nor does a disk that has
+// not ample room. See journal/a-disk-that-stalls.md.
+func (l *Log) Overdraw(size int) bool {
+	const ample = 4 // times the tail's memory, beyond the volume's reserve
+	if l.opts.Memory <= unwrittenBytesMax || disk.RoomFor(l.opts.FS, disk.Adds) < ample*l.opts.Memory {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.err == nil && l.unwritten+int64(size) <= l.opts.Memory && l.hasRoomFor(size)
+}
+
+// hasRoomFor reports whether entries of some size fit within the log's limit. It needs mu.
+func (l *Log) hasRoomFor(size int) bool {
+	// Own entries are written twice, and a segment is left for headers and indexes.
+	used := l.limited() + l.unwritten
+	return used == 0 || used+2*int64(size) <= l.opts.Limit-l.window.segmentBytes
 }
 
 // withdrawPromises takes back the room that no entry will use, such as the own stream's for peers' edits. A roll must

@@ -19,6 +19,7 @@ import (
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/seal"
+	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
 )
@@ -32,6 +33,9 @@ const (
 	queueBytesMax = 16 << 10
 	// The first few small keys of a call to Next wait for no turn. On a full core each turn takes as long as reading every link.
 	promptKeys, promptBytes = 8, 16 << 10
+	// Once a key has taken slowRead, the disk is asked for up to overlappedKeys at once. One at a time, a disk that takes
+	// 50 ms would show 20 changes a second.
+	slowRead, overlappedKeys = 5 * time.Millisecond, 128
 )
 
 // A Change is a key as it is after one or more edits, or word that some
@@ -65,6 +69,7 @@ type Watcher struct {
 	follower *fanout.Follower[edited, position]
 
 	reset bool
+	cold  bool     // the last keys were slow to read
 	keys  []string // changed, and not yet returned
 	// Every change up to done has been returned, and keys has the others up to end.
 	done, end uint64
@@ -79,6 +84,7 @@ type Watches struct {
 	db          *kv.DB
 	hub         *fanout.Hub[edited, position]
 	readers     *semaphore.Weighted
+	overlapping atomic.Bool  // some watcher's reads, each of which may take a thread
 	entriesRead atomic.Int64 // of the log, by all the readers
 }
 
@@ -240,12 +246,19 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 
 // read returns the first of the changed keys, and how far the log must be synced to show them.
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
-	began, pace := time.Now(), w.db.Pace()
-	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax && (len(changes) == 0 || time.Since(began) < watchReadTime); {
+	began, pace, fetched := time.Now(), w.db.Pace(), false
+	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
+		if w.cold && !fetched && w.fetch(w.keys[len(changes):]) {
+			began, fetched = time.Now(), true
+		} else if len(changes) > 0 && time.Since(began) >= watchReadTime {
+			break
+		}
 		if len(changes) >= promptKeys || bytes > promptBytes {
 			pace.Yield()
 		}
+		asked := time.Now()
 		item, touched, err := w.db.ReadWatched(ctx, w.keys[len(changes)], !w.NoContexts)
+		w.cold = w.cold || time.Since(asked) >= slowRead
 		skipped := errors.As(err, new(dictionary.Undecodable))
 		if err != nil && !skipped {
 			if len(changes) > 0 {
@@ -257,4 +270,19 @@ func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, 
 		position, bytes = max(position, touched), bytes+item.Memory()
 	}
 	return changes, position, nil
+}
+
+// fetch brings the records of the first of some keys into the system's cache, and reports whether it has.
+func (w *Watcher) fetch(keys []string) bool {
+	if len(keys) < 2 || w.overlapping.Swap(true) {
+		return false
+	}
+	defer w.overlapping.Store(false)
+	now := w.eng.Store().Moment()
+	defer now.Close()
+	w.cold = slowRead <= signal.Overlap(min(len(keys), overlappedKeys), func(i int) {
+		record, _ := now.Read(keys[i]) // the read that follows meets any error again
+		record.Close()
+	})
+	return true
 }
