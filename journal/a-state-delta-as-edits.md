@@ -20,6 +20,9 @@ Each step also opened the staged table again and listed 4,096 changes, of which 
 A staged change names the versions that it removes and the parts that it cuts, and has the patches that it adds. That is all that an edit says. So the index follows it as it follows an edit: the row names the part that holds each field's value, and only the new patches are decoded.
 The record is read only where an edit would need that too: for a conflict, a ban, a remaking, or a field that is an object or a counter.
 
+**Our first version had a race,** which a second reader found. The indexes' step takes its moment first, so after a long pause it could copy an index from before an edit that the state delta removes. The copy then followed that edit, and kept its entry for good.
+A copy is now made only at a moment after the staging began.
+
 | option | |
 | --- | --- |
 | Keep merging, but mend the listing, and touch only the indexes whose row differs | We estimate 11 µs. The cost still grows with a document's age, and with the depth of the store. |

@@ -213,3 +213,19 @@ func (s *Set) Retained() int {
 
 // RestAfter needs Paused. It returns how long the follower would rest after a step.
 func (s *Set) RestAfter(step time.Duration) time.Duration { return s.restAfter(step) }
+
+// PreviewLate takes a step of the set's work, which is held up between taking its moment and previewing.
+func (s *Set) PreviewLate(ctx context.Context, meanwhile func()) error {
+	now, err := s.at(ctx, false, func(now *kv.Moment) (err error) {
+		for reached := false; !reached && err == nil; {
+			reached, err = s.follower.advance(ctx, now)
+		}
+		for meanwhile(); s.stepPreview(now); {
+		}
+		return err
+	})
+	if err == nil {
+		now.Close()
+	}
+	return err
+}

@@ -34,7 +34,9 @@ const (
 
 // A staging is what the engine has told of one state delta. It is safe for concurrent use.
 type staging struct {
-	began  time.Time
+	began time.Time
+	// The edits up to the position base include all that the staged changes can remove. A copy must have them.
+	base   uint64
 	mu     sync.Mutex
 	tables []string
 	// installedAt is the position of the install's entry, and ended says that no more tables will come.
@@ -75,7 +77,7 @@ func (s *Set) Preview(tables []string) {
 		st.with(func() { st.ended = true })
 	} else if tables != nil {
 		if st == nil {
-			st = &staging{began: time.Now()}
+			st = &staging{began: time.Now(), base: s.eng.Applied()}
 			s.staging.Store(st)
 		}
 		st.with(func() { st.tables = tables })
@@ -131,7 +133,7 @@ func (s *Set) stepPreview(now *kv.Moment) (worked bool) {
 	var tables []string
 	var awaited, over bool
 	v.with(func() { tables, awaited, over = v.tables, v.awaited, v.done || v.installedAt > 0 })
-	if over {
+	if over || now.Position < v.base { // the moment was taken before the staging began
 		return false
 	}
 	usable := !s.eng.Volume().Full() && s.listStaged(tables) == nil

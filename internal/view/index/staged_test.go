@@ -85,3 +85,25 @@ func TestAPreviewedRowTakesTheEditsThatCameAfterItsChangeWasStaged(t *testing.T)
 		})
 	})
 }
+
+func TestAnIndexIsNotCopiedBeforeAnEditThatTheStateDeltaRemoves(t *testing.T) {
+	withChangesElsewhere(t, func(t *testing.T, d, other *depot) {
+		d.indexes.ListAtMost(0)
+		d.indexes.AwaitAtMost(0)
+		must(t, d.indexes.PreviewLate(t.Context(), func() {
+			d.patch("0009", `{"digit":"removed elsewhere"}`)
+			other.Replay(d.Depot)
+			other.patch("0009", `{"digit":null}`)
+			incoming, parts := d.Ask(other.Depot)
+			for _, part := range parts {
+				must(t, incoming.Add(part))
+			}
+		}))
+		incoming := d.Transfers().Incoming()
+		if incoming.AwaitViews(t.Context()); d.indexes.Copies() == 0 {
+			t.Fatal("no index was copied")
+		}
+		must(t, incoming.Install(t.Context()))
+		d.wantCurrent()
+	})
+}
