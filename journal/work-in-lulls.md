@@ -36,3 +36,15 @@ The run of 12,629 was late between the spells too, with two thirds of the member
 With 0.8 and 0.7 the member had less than the work that cannot wait needs, for some of the time.
 
 **Our mistake.** `--steal` had gone by the clock, and Go kept its thread waiting, so 0.857 had left the member a fifth of a core and not a seventh. It now goes by the thread's own time. Earlier figures for a seventh flatter.
+
+## With a true seventh of a core
+
+After [the other changes](what-a-slow-member-spends.md) and those to the links, that benchmark with `--steal 0.857` applied 21,300 edits a second of 25,000, at 6.7 µs each. It was 3.0 s late at p99 after 20 s, and falling behind. **So the target of 1 s is missed:** a seventh allows 5.7 µs.
+Work that can wait was 4% of its time. Links and delivery were 43%, 42 saves a second and their reads 18%, relaying 8%, the log 8% and one watch 6%. With a fifth of the core, in spells of 3 s, it was 2.8 s late while the machine's own host was busy too.
+
+Two more things now wait at a starved member.
+
+| change | why | what it gave |
+| --- | --- | --- |
+| Its syncs come 40 ms apart | A real member on a slow host made 49 a second, which took 6% of its time | 7.4% to 5.7%, in one pair on a real disk whose two runs differed by far more than that. By arithmetic it halves the real member's |
+| It sorts no keys ahead | A run takes several slices, once a second | at most the 1.6% that this took. It was not timed |

@@ -116,6 +116,9 @@ func (b *Budget) Review(idle float64, since time.Duration) (spare float64) {
 // Gather returns how far apart to keep live work whose cost does not grow with its size, such as
 // syncs. On a core that is nearly full, the queue that this avoids is longer than the wait. b may be nil.
 func (b *Budget) Gather() time.Duration {
+	if b.Starved() {
+		return starvedGather
+	}
 	return time.Duration(float64(gatherMax) * max(0, 1-b.spare()/gatherBelow))
 }
 

@@ -12,6 +12,8 @@ const (
 	starvedIdle = 0.1
 	// While it is starved, a task that can wait has starvedShare of a core, and rests for up to starvedRest at a time.
 	starvedShare, starvedRest = 0.001, time.Second
+	// Its syncs then come starvedGather apart, which is little beside lateAge. Each costs as much as fifty edits.
+	starvedGather = 40 * time.Millisecond
 )
 
 // lateness follows how many of the latest delivered edits were late.

@@ -48,6 +48,9 @@ func TestOnlyRepairsAndUrgentWorkGoOnAtAStarvedMember(t *testing.T) {
 				t.Errorf("priority %d rests for %s, or %s", p, rest, b.Deference(p))
 			}
 		}
+		if gap := b.Gather(); gap != starvedGather {
+			t.Errorf("syncs come %s apart", gap)
+		}
 		if rest := b.Charge(Repair, Slice); rest > 5*Slice {
 			t.Errorf("a repair rests for %s", rest)
 		}

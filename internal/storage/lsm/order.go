@@ -112,7 +112,7 @@ func (t *Tree) sortInSpareTime() {
 		t.mu.RLock()
 		active := t.active
 		t.mu.RUnlock()
-		if active.sortRun(&t.mu) {
+		if t.opts.Budget.Starved() || active.sortRun(&t.mu) { // a run takes several slices, so a starved member sorts none
 			task.Rest(t.ctx, t.opts.Budget.Deference(budget.Compaction))
 			continue
 		}
