@@ -48,6 +48,9 @@ type Status struct {
 	FileBytesSent     int64 `json:"file_bytes_sent"`
 	FileBytesReceived int64 `json:"file_bytes_received"`
 
+	// OverdueDeleted counts the documents that this member has deleted for an [Expiry].
+	OverdueDeleted int64 `json:"overdue_deleted"`
+
 	SiblingLimits SiblingLimits `json:"sibling_limits"` // zero from release 1.0
 
 	LogBytes       int64 `json:"log_bytes"`

@@ -67,7 +67,7 @@ var layers = [][]string{
 	{"replica", "salvage", "replication/nodestate", "auth/identity", "edge/db"},
 	{"datadir/migrate", "replication/transport", "replication/protocol", "node/scrub", "edge/parent"},
 	{"archive", "replication/wire", "datadir"},
-	{"erase", "replication/fork", "edge/local"},
+	{"erase", "overdue", "replication/fork", "edge/local"},
 	{"replication/stream", "replication/delta", "replication/ranges", "edge/view"},
 	{"replication/link3"},
 	{"replication"},

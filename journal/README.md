@@ -68,6 +68,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Dead parts](dead-parts.md) | 2027-01-09 | In force |
 | [Purge removed fields in a pass of its own](purging.md) | 2027-01-10 | In force |
 | [Erase by deleting, and let each member answer from a sweep of its own](erasure.md) | 2027-01-10 | In force |
+| [Delete an overdue document only once every member has stopped patching it](expiry.md) | 2027-01-10 | In force |
 | [Renew dictionaries, and drop one after looking for its uses](renewing-dictionaries.md) | 2027-01-10 | In force |
 | [Large headers](large-headers.md) | 2027-01-09 | In force |
 

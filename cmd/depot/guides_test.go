@@ -78,6 +78,11 @@ func TestTheSealGuidesExamplesDoWhatItSays(t *testing.T) {
 		`it is sealed\n`, `: no longer in force\n(.*\n){5}sealed at york .*: in force\n`)...)
 }
 
+func TestTheExpiryGuidesExamplesDoWhatItSays(t *testing.T) {
+	t.Parallel()
+	followAtTheReadmesMember(t, "docs/expiry.md", `: 1 of 1 document\n`, `\npermits +permit/ +/expires +30d +york`)
+}
+
 func TestTheReportGuidesExamplesPrintWhatItShows(t *testing.T) {
 	t.Parallel()
 	followAtTheReadmesMember(t, "docs/reports.md", append(shownAnswers(t, "docs/reports.md"), `/part,count,sum,skipped\nBP-4471,2,42,0\n`, `imported 0 values, skipped 2 values`)...)

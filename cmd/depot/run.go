@@ -41,6 +41,7 @@ type commands struct {
 	History   records.HistoryCmd   `cmd:"" group:"Records" help:"Print a record's past edits, and what each changed."`
 	Undo      records.UndoCmd      `cmd:"" group:"Records" help:"Take back one author's edits, and keep everybody else's."`
 	Erase     records.EraseCmd     `cmd:"" group:"Records" help:"Take a key or a prefix off every disk, and say where it may remain."`
+	Expiry    records.ExpiryCmd    `cmd:"" group:"Records" help:"Delete documents once the time in a field has passed."`
 	Archive   records.ArchiveCmd   `cmd:"" group:"Records" help:"Choose the members that keep history."`
 	Conflicts records.ConflictsCmd `cmd:"" group:"Records" help:"List keys that have siblings or conflicting fields."`
 	Resolve   records.ResolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`

@@ -34,6 +34,7 @@ import (
 	"depotledger.example/depot/internal/erase"
 	"depotledger.example/depot/internal/keyset"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/overdue"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
@@ -58,6 +59,7 @@ type Node interface {
 	DeclareArchives(ctx context.Context, after replica.Session, members []string, prefixes keyset.Set,
 		keep time.Duration, author string) (replica.Session, error)
 	Erasures(after replica.Session) (*erase.Service, error)
+	Expiries(after replica.Session) (*overdue.Service, error)
 	AwaitCopies(ctx context.Context, edit causal.Dot, wanted int) int
 
 	Replica() *replica.Replica

@@ -57,6 +57,8 @@ func documentedPath(path string) string {
 		return blockPath + "{person}"
 	case strings.HasPrefix(path, indexPath):
 		return indexPath + "{name}"
+	case strings.HasPrefix(path, expiriesPath+"/"):
+		return expiriesPath + "/{name}"
 	}
 	for _, d := range declarables {
 		if strings.HasPrefix(path, d.listPath()+"/") {

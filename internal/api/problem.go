@@ -24,7 +24,9 @@ import (
 	"depotledger.example/depot/internal/files/shelf"
 	"depotledger.example/depot/internal/format"
 	"depotledger.example/depot/internal/history"
+	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/node"
+	"depotledger.example/depot/internal/overdue"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/salvage"
@@ -62,6 +64,7 @@ const (
 	badRange            code = "bad_range"
 	fileUnavailable     code = "file_unavailable"
 	sealed              code = "sealed"
+	overdueDocument     code = "overdue"
 	sessionLost         code = "session_lost"
 	upgradeRequired     code = "upgrade_required"
 	positionGone        code = "position_gone"
@@ -93,7 +96,7 @@ var problems = []struct {
 }{
 	{outcomeUnknown, 500, []error{replica.ErrOutcomeUnknown}},
 	{badRequest, 400, []error{signed.ErrBadSession, document.ErrBadPatch, schema.ErrBad, issuer.ErrBad, node.ErrRemoveSelf, node.ErrExcusesMajority, selector.ErrBad, index.ErrBadDeclaration,
-		archive.ErrBadDeclaration, declared.ErrBadName,
+		archive.ErrBadDeclaration, declared.ErrBadName, overdue.ErrBad,
 		keepers.ErrBad, fileref.ErrBadID, fileref.ErrBadType}},
 	{badKey, 400, nil},
 	{badContext, 400, []error{signed.ErrBadContext}},
@@ -106,8 +109,9 @@ var problems = []struct {
 	{notArchived, 404, []error{history.ErrNotArchived}},
 	{methodNotAllowed, 405, nil},
 	{conflict, 409, []error{node.ErrMemberExists, node.ErrNotUpgraded, node.ErrClusterFull, roster.ErrAddressTaken, salvage.ErrRefused, index.ErrNameTaken, index.ErrTooMany, declared.ErrTooMany,
-		files.ErrLive, seal.ErrUnsealable, erase.ErrTooMany, erase.ErrStillWritten}},
+		files.ErrLive, seal.ErrUnsealable, erase.ErrTooMany, erase.ErrStillWritten, overdue.ErrClashes}},
 	{sealed, 409, []error{document.ErrSealed}},
+	{overdueDocument, 409, []error{kv.ErrOverdue}},
 	{historyIncomplete, 409, nil},
 	{noKeepers, 409, []error{files.ErrNoKeepers}},
 	{uploadMismatch, 409, []error{shelf.ErrMisfit, shelf.ErrOtherBytes}},
@@ -245,7 +249,7 @@ func (c *call) explain(err error) problem {
 }
 
 func (c *call) onlyReads() bool {
-	return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || slices.Contains([]string{readPath, queryPath, validatePath}, c.r.URL.Path)
+	return c.r.Method == http.MethodGet || c.r.Method == http.MethodHead || slices.Contains([]string{readPath, queryPath, validatePath, overduePath}, c.r.URL.Path)
 }
 
 func (c *call) logFailure(err error) {

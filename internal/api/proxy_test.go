@@ -51,6 +51,7 @@ func TestEveryPathThatTakesGETTakesHEAD(t *testing.T) {
 	d.do("PUT", "/v1/roles/k", `{"grants": []}`).is(200)
 	d.do("PUT", "/v1/issuers/k", `{"issuer": "i", "audience": "a"}`).is(200)
 	d.do("PUT", "/v1/schemas/k", `{"prefix": "", "schema": {}}`).is(200)
+	d.do("PUT", expiriesPath+"/k", `{"prefix": "e/", "field": "/at"}`).is(200)
 	d.put("k", "v")
 	d.do("PATCH", docPath+"k", `{"a":1}`).is(200)
 	for _, rt := range routes {

@@ -108,7 +108,7 @@ var routes = slices.Concat([]route{
 	{method: "GET", path: "/readyz", handle: (*call).readyz},
 	{method: "GET", path: "/metrics", handle: (*call).scrape},
 	{method: "GET", path: "/openapi.json", handle: (*call).openAPI},
-}, declarationRoutes(), fileRoutes(), sealRoutes())
+}, declarationRoutes(), fileRoutes(), sealRoutes(), expiryRoutes())
 
 // servedAnywhere reports whether a route needs only a Backend. The others need a member.
 func (rt *route) servedAnywhere() bool {

@@ -190,6 +190,11 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 
 // prepare does all the work of a write that does not need its counter. doc is of no further use.
 func (d documents) prepare(op Op, doc *document.Document, f *causal.Frontier, origin causal.Origin) *prepared {
+	if op.Guard != nil {
+		if err := op.Guard(doc); err != nil {
+			return &prepared{origin: origin, refusal: err}
+		}
+	}
 	write := d.writeOf(op, f, origin)
 	var validation *validation
 	if op.Schemas != nil {

@@ -72,7 +72,7 @@ func (all *inventories) keep(key string, inv tappedInventory) {
 
 // mayAdd reports whether an op could be an addition, as in a [document.Inventory].
 func mayAdd(op *Op) bool {
-	return op.Blind && !op.Delete && op.Schemas == nil && document.IsKey(op.Key)
+	return op.Blind && !op.Delete && op.Schemas == nil && op.Guard == nil && document.IsKey(op.Key)
 }
 
 // prepareAddition drafts an op from its document's inventory. If it cannot, it drops any inventory, and returns nil.

@@ -38,6 +38,8 @@ type Op struct {
 	OldContext []byte
 	// Schemas, unless it is nil, must pass the document as a patch would leave it.
 	Schemas *schema.Check
+	// Guard, unless it is nil, must pass the document as it is before a patch.
+	Guard Guard
 
 	implied bool   // its context is that of the read which its precondition has matched
 	locked  bool   // it is being drafted with the write lock
@@ -70,6 +72,8 @@ type Request struct {
 	InDoubt bool
 	// Reauthorize, unless it is nil, refuses a request whose sender has lost rights while it waited.
 	Reauthorize func() error
+	// Check, unless it is nil, is called with the write lock, and may refuse the request.
+	Check func() error
 
 	cited map[int]causal.Citations // by the op's index; seldom any
 	begun bool
@@ -135,7 +139,7 @@ func (db *DB) refuse(ctx context.Context, req Request, why error) error {
 		ErrPreconditionFailed, ErrTooManySiblings, causal.ErrLacksStable, causal.ErrLacksReplacements, causal.ErrLacksUnshown,
 		document.ErrContextRequired, document.ErrReadAgain, document.ErrNotACounter, document.ErrNotComparable,
 		document.ErrBadPatch, document.ErrTooLarge, document.ErrEmptied, schema.ErrInvalid, schema.ErrTooCostly,
-		document.ErrSealed, seal.ErrUnsealable,
+		document.ErrSealed, seal.ErrUnsealable, ErrOverdue,
 	}
 	if !slices.ContainsFunc(telling, func(kind error) bool { return errors.Is(why, kind) }) {
 		return why
@@ -218,6 +222,9 @@ func (db *DB) accept(ctx context.Context, req Request) (*idempotencyRecord, uint
 		return false, nil
 	}
 	write.Draft = func(first causal.Dot, f *causal.Frontier) (_ *causal.Batch, err error) {
+		if unmet == nil && req.Check != nil {
+			unmet = req.Check()
+		}
 		if unmet != nil {
 			return nil, unmet
 		} else if err := held.refresh(db.eng); err != nil {

@@ -42,6 +42,8 @@ func (n *Node) Declare(ctx context.Context, after replica.Session, change declar
 	r, err := admitRead(n, after)
 	if err == nil && change.Kind == declared.Keepers {
 		err = r.Format().Require("declaring keepers")
+	} else if err == nil && change.Kind == declared.Expiries {
+		err = r.Format().Require("an expiry")
 	}
 	if err != nil {
 		return replica.Session{}, err

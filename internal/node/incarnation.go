@@ -15,6 +15,7 @@ import (
 	"depotledger.example/depot/internal/erase"
 	"depotledger.example/depot/internal/files"
 	"depotledger.example/depot/internal/lifecycle"
+	"depotledger.example/depot/internal/overdue"
 	"depotledger.example/depot/internal/replica"
 	"depotledger.example/depot/internal/replication"
 	"depotledger.example/depot/internal/replication/transport"
@@ -30,6 +31,7 @@ type incarnation struct {
 	indexes  *index.Set
 	archives *archive.Service
 	erasures *erase.Service
+	expiries *overdue.Service
 	parent   *parent.Parent
 	files    *files.Site
 	recovery *datadir.Recovery
@@ -80,6 +82,7 @@ func (n *Node) open(acceptStale bool) error {
 	current.archives = archive.Start(archiveHost{current.gossip, n, current}, r, custody, n.opts.Logger)
 	current.files = n.newFiles(current)
 	current.erasures = n.startErasures(current)
+	current.expiries = n.startExpiries(current)
 	n.startUpkeep(current)
 	n.incarnation.Store(current)
 	current.parent.Start()
@@ -135,6 +138,7 @@ func (in *incarnation) close() error {
 	}
 	// Gossip may be waiting for a disk that will never have room.
 	in.replica.Interrupt()
+	in.expiries.Close()
 	in.erasures.Close()
 	in.parent.Close()
 	in.archives.Close()

@@ -110,7 +110,7 @@ func (n *Node) Write(ctx context.Context, after replica.Session, req replica.Req
 	}
 	_, req.Behind = n.incarnation.Load().gossip.Behind()
 	req.InDoubt = req.IdempotencyKey != "" && n.incarnation.Load().gossip.RetriesInDoubt()
-	results, session, err := r.Write(ctx, req)
+	results, session, err := n.writeGuarded(ctx, r, req)
 	return results, session, syncingIfDamaged(err)
 }
 

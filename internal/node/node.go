@@ -54,6 +54,8 @@ type Node struct {
 	repairs   repair.Counters
 	shelves   *shelf.Store
 	volume    atomic.Pointer[disk.Volume] // of the latest incarnation, even before that is the node's
+	// overdueDeleted counts the documents that this member's sweeps have deleted.
+	overdueDeleted atomic.Uint64
 	// exporting says that it was removed before its start, and the operator has accepted that.
 	exporting atomic.Bool
 

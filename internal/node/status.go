@@ -77,6 +77,8 @@ type Status struct {
 	FileBytesSent     uint64 `json:"file_bytes_sent"`
 	FileBytesReceived uint64 `json:"file_bytes_received"`
 
+	OverdueDeleted uint64 `json:"overdue_deleted"`
+
 	FullResyncs uint64               `json:"full_resyncs"`
 	Forks       int                  `json:"forks"` // found here, one for each peer that holds another branch
 	Repair      Repair               `json:"repair"`
@@ -145,6 +147,8 @@ func (n *Node) Status() Status {
 		Indexes: current.indexes.Statuses(), IndexEdits: current.indexes.Edits(),
 
 		UnsentFiles: files.Unsent.Count, FilesShort: files.Short.Count, FileBytesSent: files.Sent, FileBytesReceived: files.Received,
+
+		OverdueDeleted: n.overdueDeleted.Load(),
 
 		FullResyncs: c.FullResyncs.Load(), Forks: int(c.Forks.Load()), CatchUp: view.CatchUp, Conditions: health.Judge(facts),
 		Damage: n.damageStatus(current), Scrub: current.upkeep.scrubber.Status(),
@@ -239,7 +243,7 @@ func (n *Node) facts(current *incarnation, view replication.View) health.Facts {
 			f.FailingIndexes = append(f.FailingIndexes, ix.Name)
 		}
 	}
-	f.Archive = archiveFacts(current)
+	f.Archive, f.Expiries = archiveFacts(current), current.expiries.Facts()
 	f.LogDamaged, f.ChangesCutShort = current.replica.Log().Damaged(), current.replica.Feed().CutShort()
 	f.StrandedLogs, f.StrandedEdits = current.recovery.Stranded()
 	if f.DiskFull = f.DiskFull || current.replica.AwaitsRoom(); classify(f.Failure) == lifecycle.TimeGap { // the disk has not failed

@@ -1,6 +1,6 @@
 import { type Download, download, type FilePart } from "./download.js";
-import { EraseCalls } from "./erase.js";
 import { DepotError, OutcomeUnknown } from "./errors.js";
+import { ExpiryCalls } from "./expiry.js";
 import { abandon, type FileItem, filePath, type FileSource, piecesOf, type PutFileOptions, smallFileBytes, type Upload, upload, type UploadOptions } from "./files.js";
 import { understood } from "./options.js";
 import { addGroups, checkWhere, type CsvOptions, type Group, type Index, type IndexSpec, namedPath, type QueryOptions, type Selection } from "./queries.js";
@@ -76,7 +76,7 @@ export interface WatchOptions extends ReadOptions {
  * A client that is pinned to one replica. It carries the replica's session from call to call,
  * so it reads its own writes. Failed calls are retried, and a retry never makes a second version.
  */
-export class Client extends EraseCalls {
+export class Client extends ExpiryCalls {
   readonly #transport: Transport;
 
   constructor(url: string, options: ClientOptions) {

@@ -14,6 +14,7 @@ export type { Seal, SealItem } from "./seals.js";
 export { Tablet } from "./tablet/tablet.js";
 export type { PendingSave, TabletOptions, TabletSettings, TabletStatus } from "./tablet/tablet.js";
 export type { Erased, EraseOptions, EraseScope, Erasure, ErasureSite } from "./erase.js";
+export type { Expiry, ExpiryStatus, ExpiryTerms, OverdueCount } from "./expiry.js";
 export type { Token } from "./token.js";
 export type { GroupTotal, Total } from "./totals.js";
 export type { ClientOptions } from "./transport.js";

@@ -84,6 +84,7 @@ func storage(out sink, s node.Status) {
 	gauge(out, "watermark_age_seconds", "How long trimming has been waiting.", s.WatermarkAgeSeconds)
 	gauge(out, "members_holding_back", "Members that trimming is waiting for.", len(s.WaitingFor))
 	gauge(out, "tombstones", "Tombstones still kept here.", s.Tombstones)
+	counter(out, "overdue_deleted_total", "Documents that this member has deleted for an expiry.", s.OverdueDeleted)
 	gauge(out, "unsent_edits", "Edits made here that no other member is known to hold.", s.UnsentEdits)
 	gauge(out, "unsent_seconds", "How long those have waited with none of them leaving.", s.UnsentSeconds)
 }

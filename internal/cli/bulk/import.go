@@ -258,14 +258,14 @@ func (im *importer) carryOut(ctx context.Context, p plan, chunk []line, lines, t
 // errCounted says that a batch has been dealt with in another way, and is in the tally.
 var errCounted = errors.New("the batch has been counted")
 
-// writeAll writes batches. It halves one that is refused by a schema or a seal, or for want of room or of a quiet moment, until it has found the lines that are.
+// writeAll writes batches. It halves one that is refused by a schema, a seal or an expiry, or for want of room or of a quiet moment, until it has found the lines that are.
 func (im *importer) writeAll(batches [][]line, write func([]line) error) error {
 	for _, batch := range batches {
 		var err error
 		if !im.opts.DryRun {
 			err = write(batch)
 		}
-		forSomeLine := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings) || err == errBusy || invalid(err) || sealed(err)
+		forSomeLine := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooManySiblings) || err == errBusy || invalid(err) || sealed(err) || overdue(err)
 		switch half := len(batch) / 2; {
 		case err == nil:
 			im.add(Tally{Imported: int64(len(batch))})

@@ -29,7 +29,7 @@ type patcher struct {
 
 // An expectation is what a plan assumes of one document.
 type expectation struct {
-	sealed   bool
+	refusal  error  // that any patch of it would get
 	facts    facts  // those that were looked up, and those that have been written since
 	etag     string // from the last read
 	outdated bool   // it may have been written since
@@ -42,7 +42,10 @@ func (im *importer) newPatcher(contested map[string]bool, earlier int) *patcher 
 }
 
 func (p *patcher) expect(doc client.Document, held facts) {
-	p.expected[doc.Key] = &expectation{facts: maps.Clone(held), etag: doc.ETag, sealed: doc.Sealed}
+	p.expected[doc.Key] = &expectation{facts: maps.Clone(held), etag: doc.ETag}
+	if doc.Sealed {
+		p.expected[doc.Key].refusal = errSealed
+	}
 }
 
 func (p *patcher) of(key string) *expectation {
@@ -55,7 +58,7 @@ func (p *patcher) of(key string) *expectation {
 // write writes the empty patches, and then each lacking line, with the context of its key's empty patch if it has one.
 // An empty patch would outlive a line that is refused, so the lines are screened first.
 func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
-	lacking, err := p.rejectSealed(lacking)
+	lacking, err := p.rejectRefused(lacking)
 	if err != nil {
 		return err
 	} else if len(empty) == 0 && !p.im.opts.DryRun {
@@ -88,16 +91,19 @@ func (p *patcher) write(ctx context.Context, lacking, empty []line) error {
 			return err
 		}
 	}
+	if lacking, err = p.rejectRefused(lacking); err != nil {
+		return err
+	}
 	return p.writeLines(ctx, lacking)
 }
 
 var errSealed = &client.Error{Code: client.ErrSealed, Detail: "the document is sealed"}
 
-// rejectSealed returns the lines of other documents.
-func (p *patcher) rejectSealed(lines []line) (others []line, err error) {
+// rejectRefused rejects the lines of sealed and overdue documents, and returns the others.
+func (p *patcher) rejectRefused(lines []line) (others []line, err error) {
 	for _, l := range lines {
-		if p.of(l.key).sealed {
-			err = cmp.Or(err, p.im.rejectRefused(l, errSealed))
+		if refusal := p.of(l.key).refusal; refusal != nil {
+			err = cmp.Or(err, p.im.rejectRefused(l, refusal))
 		} else {
 			others = append(others, l)
 		}
@@ -126,10 +132,12 @@ func (p *patcher) writeEmpty(ctx context.Context, batch []line) error {
 	for i, result := range results {
 		p.contexts[batch[i].key] = result.Context
 	}
-	if half := len(batch) / 2; !unmet(err) && !sealed(err) {
+	if half := len(batch) / 2; !unmet(err) && !sealed(err) && !overdue(err) {
 		return err
 	} else if half > 0 {
 		return cmp.Or(p.writeEmpty(ctx, batch[:half]), p.writeEmpty(ctx, batch[half:]))
+	} else if overdue(err) {
+		p.of(batch[0].key).refusal = err
 	}
 	return nil
 }
@@ -175,6 +183,11 @@ func invalid(err error) bool {
 // sealed is the same for a seal.
 func sealed(err error) bool {
 	return errors.Is(err, client.ErrSealed) && !errors.Is(err, client.ErrOutcomeUnknown)
+}
+
+// overdue is the same for an expiry.
+func overdue(err error) bool {
+	return errors.Is(err, client.ErrOverdue) && !errors.Is(err, client.ErrOutcomeUnknown)
 }
 
 func (p *patcher) send(ctx context.Context, batch []line) error {

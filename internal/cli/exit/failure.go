@@ -57,6 +57,7 @@ var advice = []Failure{
 	{client.ErrMemberOnly, Failed, "a member's --url"},
 	{client.ErrNotFound, NotFound, ""},
 	{client.ErrTooManySiblings, Siblings, "depot resolve KEY"},
+	{client.ErrOverdue, Failed, "depot delete, and then write the whole document again; or depot expiry list"},
 	{client.ErrSealed, Failed, "depot seals KEY, to see who signed it; then depot seal --amend, or depot delete --amend"},
 	{client.ErrNotACounter, Failed, "setting the field to a whole number first"},
 	{client.ErrInvalid, Failed, "a patch that leaves the whole document valid; depot schema get NAME shows the rules"},

@@ -4,7 +4,7 @@
 const apiCodes = `
   bad_request bad_key bad_context no_index unauthenticated forbidden member_removed not_found method_not_allowed
   conflict too_many_siblings not_a_counter not_comparable session_lost position_gone precondition_failed
-  not_archived history_gone history_incomplete archive_unreachable
+  not_archived history_gone history_incomplete archive_unreachable overdue
   too_large unsupported_encoding not_held member_only idempotency_mismatch invalid context_required
   outcome_unknown internal compare_required behind home_unreachable syncing index_building overloaded damaged
   disk_full disk_failed undecodable upgrade_required no_keepers upload_mismatch bad_range file_unavailable sealed`

@@ -68,6 +68,7 @@ type Facts struct {
 	// LogDamaged says that the log in use has unreadable entries.
 	LogDamaged bool
 	Archive    Archive
+	Expiries   Expiries
 	// ChangesCutShort says that the log's limit has dropped edits which the feed was to keep.
 	ChangesCutShort bool
 	// StrandedLogs are the folders of logs that were set aside, and may hold edits that are nowhere else.
@@ -120,7 +121,7 @@ const certificateWarning, certificateCritical = 90 * 24 * time.Hour, 14 * 24 * t
 // Judge returns the conditions that hold: those of this node, then the cluster's.
 func Judge(f Facts) []Condition {
 	conditions := []Condition{}
-	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, changesCutShort, archiving, noRoom, indexFailing, indexBehind, filesNoRoom, filesUnsent, filesShort, departing, owing, reopened, isolated, notListening, narrowLine, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
+	for _, judge := range []func(Facts) *Condition{disk, damaged, retirementsLost, setAside, scrubbing, forked, editsInDoubt, writesInEscrow, hashesAwaited, cloned, syncing, recoveringEdits, retriesInDoubt, logDamage, changesCutShort, archiving, noRoom, indexFailing, indexBehind, filesNoRoom, filesUnsent, filesShort, expiryStalled, expiryLate, departing, owing, reopened, isolated, notListening, narrowLine, unreachable, stranded, fallingBehind, thinLine, clock, certificate, otherProtocol, tooOld, retention, holding, expired, congestion} {
 		if c := judge(f); c != nil {
 			conditions = append(conditions, *c)
 		}

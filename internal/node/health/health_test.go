@@ -57,6 +57,8 @@ func TestEachTroubleIsOneConditionThatSaysWhatToDo(t *testing.T) {
 		"salvage_waits warning":          func(f *Facts) { f.RecoveringEdits = true },
 		"not_listening warning":          func(f *Facts) { f.Network.ListenError = errors.New("the port is taken") },
 		"index_failing warning":          func(f *Facts) { f.FailingIndexes = []string{"by-batch"} },
+		"expiry_stalled warning":         func(f *Facts) { f.Expiries.Stalled = Expiry{"permits", "it is waiting for d204"} },
+		"expiry_late warning":            func(f *Facts) { f.Expiries.Late = Expiry{"permits", "the clocks have leapt"} },
 		"index_behind warning":           func(f *Facts) { f.IndexLag = time.Minute },
 		"packets_dropped info":           func(f *Facts) { f.Network.Narrow = []string{"leeds:7401"} },
 		"bbr_missing info":               func(f *Facts) { f.WithoutBBR = true },

@@ -26,6 +26,7 @@ const (
 	// Archives may be declared only at level 4.
 	Archives Kind = "archives"
 	Keepers  Kind = "keepers"
+	Expiries Kind = "expiries"
 )
 
 // Grants reports whether a declaration of the kind allows something. The others only forbid, or keep something.

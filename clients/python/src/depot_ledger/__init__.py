@@ -4,6 +4,7 @@ from .client import Client
 from .download import FileReader
 from .erase import Erased, Erasure, ErasureFinding, ErasureSite
 from .errors import DepotError, OutcomeUnknown, SessionLost
+from .expiry import OverdueCount
 from .files import File, FileItem
 from .history import Coverage, Difference, Gap, HistoryPage, PastChange
 from .patch import inc, maximum, minimum
@@ -19,5 +20,5 @@ __all__ = [
     "SessionLost", "Sibling", "Written", "inc", "maximum", "minimum",
     "File", "FileItem", "FileReader", "Seal", "Total", "Upload",
     "Decision", "ResolvePage", "Side", "LeftField", "UndoOp", "UndoPage",
-    "Erased", "Erasure", "ErasureFinding", "ErasureSite",
+    "Erased", "Erasure", "ErasureFinding", "ErasureSite", "OverdueCount",
 ]

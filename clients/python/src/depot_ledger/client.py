@@ -12,6 +12,7 @@ from urllib.parse import quote, urlencode
 from . import records
 from .erase import EraseCalls
 from .errors import DepotError, OutcomeUnknown
+from .expiry import ExpiryCalls
 from .files import FileCalls
 from .history import HistoryCalls
 from .patch import clone, diff, sets, touches
@@ -34,7 +35,7 @@ PLAIN_KEY = re.compile(r"[a-z0-9_-]+(/[a-z0-9_-]+)*")
 LATER_PAGE_SIZE = 1000
 
 
-class Client(EraseCalls, FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoCalls):
+class Client(EraseCalls, ExpiryCalls, FileCalls, HistoryCalls, ResolveCalls, SealCalls, UndoCalls):
     """A client that is pinned to one replica.
 
     It carries the replica's session from call to call, so it reads its own writes. Failed calls are
