@@ -29,7 +29,7 @@ One run of `depot-lab field`, at `890b8502`. With three short runs of [the plane
 
 The full store showed four faults that 8 million documents had hidden.
 
-1. **A slow disk stops delivery.** Members that waited for their disks were last for 98% of the slowest edits. They were usually on time, and then 3 to 6 s late, most of all once flushes and compaction had begun. Other members' edits need no disk to be shown.
+1. **A slow disk costs far more than its syncs.** Members that waited for their disks were last for 98% of the slowest edits. They were usually on time, and then 3 to 6 s late, while a bare sync on their machines took at most 1.4 s. An edit is shown only once it is synced, so that no reader sees a member go backwards, but that needs two syncs at most.
 2. **A state delta is taken more slowly than the records change.** A typical member took 74 s for a million documents, or 15,000 a second. One slow member took three deltas in turn, of 79, 104 and 165 MB, and became current only after the load had ended.
 3. **Indexes fell behind beside an idle fifth of the core.** 192 members refused queries at some time in the main job, and all did after the surge. The restart with small logs then dropped the edits that their indexes lacked, so those were built again from nothing.
 4. **The split left folders in escrow** at 564 members, which said `hashes_awaited` until the end.

@@ -48,6 +48,14 @@ func (f *Field) bare(q float64, of func(*load.Probes) *hdrhistogram.Snapshot) fl
 	return Quantile(q, snapshots...)
 }
 
+// slowestBareSync returns the longest that one machine's probe waited for its disk, in milliseconds.
+func (f *Field) slowestBareSync(machine int) float64 {
+	if p := f.probes[machine]; p != nil && p.Syncs != nil {
+		return Quantile(1, p.Syncs)
+	}
+	return math.NaN()
+}
+
 func bareSyncs(p *load.Probes) *hdrhistogram.Snapshot { return p.Syncs }
 func bareTrips(p *load.Probes) *hdrhistogram.Snapshot { return p.Trips }
 

@@ -160,11 +160,11 @@ func (t *table) whyLast() {
 		rows = append(rows, []any{
 			r.Name, 100 * float64(lasts[member]) / float64(len(tenth)), delays.Millis(0.5), delays.Millis(0.99),
 			float64(r.Made) / p.Length().Seconds(), 100 * rates.Cores, 100 * max(0, rates.CoreBusy-rates.Cores),
-			100 * rates.CoreStolen, 100 * rates.CoreIdle, Millis(longest),
+			100 * rates.CoreStolen, 100 * rates.CoreIdle, Millis(longest), t.slowestBareSync(r.Placement.Machine),
 		})
 	}
 	t.table("member | last for, % of that tenth | its typical ms | its p99 | its saves a second | "+
-		"% of its core: its own | others' | its host's | idle | longest pause, ms", rows)
+		"% of its core: its own | others' | its host's | idle | longest pause, ms | slowest bare sync, ms", rows)
 }
 
 // delaysAt returns how long one member took to show the edits that were due in p, while it was in reach.
