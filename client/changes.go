@@ -85,6 +85,20 @@ func IncludeDocs() ChangesOption {
 //
 // After [ErrPositionGone], scan for what was missed, and go on from [Error.Resume].
 func (c *Client) Changes(ctx context.Context, after, prefix string, limit int, opts ...ChangesOption) (page ChangesPage, err error) {
+	err = c.do(ctx, changesCall(after, prefix, limit, opts), &page)
+	return page, err
+}
+
+// ChangesJSON is [Client.Changes] for a program that parses the page itself, as with a faster parser.
+func (c *Client) ChangesJSON(ctx context.Context, after, prefix string, limit int, opts ...ChangesOption) ([]byte, error) {
+	var page rawAnswer
+	if err := c.do(ctx, changesCall(after, prefix, limit, opts), &page); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+func changesCall(after, prefix string, limit int, opts []ChangesOption) call {
 	q := changesQuery{params: url.Values{"after": {after}, "prefix": {prefix}}}
 	if limit > 0 {
 		q.params.Set("limit", strconv.Itoa(limit))
@@ -92,6 +106,5 @@ func (c *Client) Changes(ctx context.Context, after, prefix string, limit int, o
 	for _, opt := range opts {
 		opt(&q)
 	}
-	err = c.do(ctx, call{method: http.MethodGet, path: "/v1/changes?" + q.params.Encode(), wait: q.wait}, &page)
-	return page, err
+	return call{method: http.MethodGet, path: "/v1/changes?" + q.params.Encode(), wait: q.wait}
 }

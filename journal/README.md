@@ -307,6 +307,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Rewrite an index where walks lose time, and when it falls quiet](indexes-that-forget.md) | 2027-01-10 | In force |
 | [Sum an index's entries, and take a conflict back at its second](sums-from-entries.md) | 2027-01-10 | In force |
 | [Mark the text that a spreadsheet would change, and give a CSV whole](csv-for-spreadsheets.md) | 2027-01-10 | In force |
+| [Mirror documents' states into PostgreSQL, a page to a statement](mirror.md) | 2027-01-10 | In force |
 | [Send a key in the query unless it is plain](keys-in-the-query.md) | 2027-01-08 | In force |
 | [Start and serve whatever the network does](start-whatever-the-network-does.md) | 2027-01-08 | In force |
 | [Use identities and tokens that can be checked with no link](identity.md) | 2027-01-04 | In force |

@@ -36,10 +36,12 @@ One member and its client shared three cores of a busy machine, with the disk in
 | call | 100 documents | 1,000,000 documents |
 | --- | --- | --- |
 | sums by group, Python | 6 ms | 0.82 s |
+| the same, TypeScript | 70 ms, at its first call | 0.41 s |
 | the same as CSV, Python | 3 ms | 0.75 s |
 | the same as CSV, `depot query` | 0.18 s | 0.70 s |
 | three fields as CSV, HTTP | 56 ms, with curl's start | 18.0 s |
 | the same, Python | 4 ms | 17.9 s |
+| the same, TypeScript | 9 ms | 14.6 s |
 | the same, `depot query` | 0.14 s | 21.8 s |
 | `depot export --csv` | 0.09 s | 33.1 s |
 | `depot export`, for comparison | 0.09 s | 37.6 s |

@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"depotledger.example/depot/internal/cli/mirror/postgrestest"
 	"depotledger.example/depot/internal/lab/fixture"
 )
 
@@ -85,7 +86,21 @@ func TestTheExpiryGuidesExamplesDoWhatItSays(t *testing.T) {
 
 func TestTheReportGuidesExamplesPrintWhatItShows(t *testing.T) {
 	t.Parallel()
-	followAtTheReadmesMember(t, "docs/reports.md", append(shownAnswers(t, "docs/reports.md"), `/part,count,sum,skipped\nBP-4471,2,42,0\n`, `imported 0 values, skipped 2 values`)...)
+	if testing.Short() {
+		t.Skip("it needs PostgreSQL")
+	}
+	postgres := postgrestest.Start(t)
+	start, _, _ := strings.Cut(readmeBlock(t, "cluster init"), "kill ")
+	out := follow(t, readmeBlock(t, "go build"), start, "DATABASE='"+postgres.URL+"'\n", strings.Join(blocksOf(t, "docs/reports.md"), ""), "kill $!\n")
+	for _, want := range append(shownAnswers(t, "docs/reports.md"), `/part,count,sum,skipped\nBP-4471,2,42,0\n`, `imported 0 values, skipped 2 values`) {
+		if !regexp.MustCompile(want).MatchString(out) {
+			t.Errorf("the output lacks %s:\n%s", want, out)
+		}
+	}
+	const mirrored = "select sum((doc->>'count')::int)::text from stock, stock_mirror where now() >= as_of and scanned is null"
+	if sums, err := postgres.Query(mirrored); !slices.Equal(sums, []string{"42"}) {
+		t.Errorf("the mirror's counts add up to %s: %v", sums, err)
+	}
 }
 
 func TestTheCommandGuidesExamplesPrintWhatItShows(t *testing.T) {

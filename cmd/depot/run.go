@@ -47,6 +47,7 @@ type commands struct {
 	Resolve   records.ResolveCmd   `cmd:"" group:"Records" help:"Settle a key's siblings, or a document's conflicts."`
 	Import    records.ImportCmd    `cmd:"" group:"Records" help:"Load records from JSON or CSV."`
 	Export    records.ExportCmd    `cmd:"" group:"Records" help:"Write records as JSON lines or CSV."`
+	Mirror    mirrorCmd            `cmd:"" group:"Records" help:"Keep a PostgreSQL table of documents up to date."`
 
 	Status  statusCmd          `cmd:"" group:"Operating" help:"Show how a member is doing."`
 	Verify  verifyCmd          `cmd:"" group:"Operating" help:"Compare the contents of two replicas."`
