@@ -426,6 +426,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |
 | [Measure against CouchDB, in a way that anyone can repeat](against-couchdb.md) | 2027-01-05 | Replaced by [the comparison of replicas](against-other-replicas.md) |
 | [Compare a replica's cost with NATS, PostgreSQL and Valkey](against-other-replicas.md) | 2027-01-08 | In force |
+| [Compare with stores in which every site writes](against-multi-master-stores.md) | 2027-01-10 | In force |
 | [Time later versions against the first that worked](first-baseline.md) | 2027-01-04 | Replaced by [the baseline among stand-ins](stand-ins.md#the-baseline) |
 | [Advise two cores, after the miss on 300 machines](advise-two-cores.md) | 2027-01-04 | Replaced by [the run of 600 members](six-hundred-members.md) |
 | [Report every run, with its misses: the results before version 1](results-before-version-1.md) | 2027-01-05 | Replaced by [the run of 600 members](six-hundred-members.md) and [the benchmarks among stand-ins](stand-ins.md) |
