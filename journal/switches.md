@@ -15,7 +15,7 @@ We listed every flag of the two programs, every option of the three clients, and
 
 | switch | on by default, it would |
 | --- | --- |
-| `--apply` of `resolve` and `undo`, and an erasure's `apply` | let one mistyped prefix, author or time discard good values at every depot |
+| `--apply` of `resolve`, `undo` and `expiry set`, and an erasure's `apply` | let one mistyped prefix, author or time discard good values at every depot |
 | `put --add`, `file put --add` | make a conflict of every correction |
 | `delete --with-files` | take a photo that is evidence along with its record |
 | `--pin-files` | send every file's bytes to every site, which keepers exist to avoid |

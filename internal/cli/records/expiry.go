@@ -27,7 +27,9 @@ type expirySetCmd struct {
 	Field  string   `required:"" placeholder:"/expires" help:"The field that holds a time, such as 2027-03-01T00:00:00Z."`
 	Grace  string   `placeholder:"7d" help:"How long after that time a document stays. Without it, the present grace stays, or else 7d."`
 	By     []string `placeholder:"MEMBER" help:"The members that may do the deleting. Without it, the present ones stay, or else this member does."`
-	Apply  bool     `help:"Declare it. Otherwise the overdue documents are only counted."`
+	// Apply declares the expiry. It is off since a wrong prefix or field would delete good documents. Turn it on once
+	// the count looks right. See journal/switches.md.
+	Apply bool `help:"Declare it. Otherwise the overdue documents are only counted."`
 	target.Remote
 }
 
