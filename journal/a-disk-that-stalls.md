@@ -12,7 +12,7 @@ An edit cannot be shown before its sync (R5), so a slow disk must cost a sync or
 | cause | cure |
 | --- | --- |
 | The log took 4 MiB of unwritten entries, which is 0.7 s of the load, and only 1 MiB while it rolled or waited for blocks. With slower syncs the member fell ever further behind, and so did all for whom it relayed | Once a reservation has waited 50 ms, live edits *overdraw*: they wait in the tail's memory, with no blocks set aside. With 1 GiB that is up to 7 s of the load, or 4 s in a log that is at its limit |
-| A watch read its changed records one at a time, and then waited for a sync after each 100 ms of that | After a slow read it asks for up to 128 together |
+| A watch read its changed records one at a time, and then waited for a sync after each 100 ms of that | After a slow step it reads up to 128 together, as they were at one moment |
 | While a sync hung, each read parsed every unsynced batch, to learn whether it must wait | It passes over most by where their keys lie. A read of one key now always does so, and no longer waits for another key that hashes alike |
 
 ## The options for the log
@@ -28,18 +28,24 @@ So a log overdraws only with four times its memory free beyond the reserve. A me
 
 ## What it gave
 
-`bench feed` ran with three indexes, `--fresh`, 500,000 documents and 20,000 edits a second. For 12 s a patched program slept 500 ms in each sync, and 200 ms in each first read of a table's block. Each row is one run.
+`bench feed` ran with three indexes, `--fresh`, 500,000 documents and 20,000 edits a second. For 12 s a patched program slept 500 ms in each sync, and 200 ms in each first read of a table's block. Each figure is one run.
 
 | p99, ms | shown | relayed |
 | --- | --- | --- |
 | before | 10,794 | 7,143 |
 | with the overdraft | 10,842 | 160 |
-| and the watch's reads together | 5,564 | 533 |
-| and the narrower wait | 4,970 | 161 |
+| and the watch's records fetched together, and then read | 5,564 | 533 |
+| and the narrower wait | 4,970; 4,654 | 161 |
+| the watch's records read at one moment instead, beside their sync | 4,603; 2,518 | |
+| and 15 ms between two long syncs | 2,544; 2,551 | |
 
-The first two rows grew for as long as the stall lasted, and the last two did not.
-What is left is four rounds of the log's syncs, each of two in turn. A hot key is edited again while the others are being read, so each of the watch's steps waits for two rounds, and a change waits for two steps.
-Reading the next step's records during that wait would halve it, and was not built.
+The first two rows grew for as long as the stall lasted, and the others did not. The last five runs had 300,000 documents.
+
+**Our wrong guess** was that a watch need only fetch its records. Their contexts then spoke of the edits that had come during the fetch, so each step waited for two rounds of the log's syncs.
+A step now takes its moment first. It still waited for two if a frame came between the next round's start and that moment, which is what the 15 ms are for.
+
+What is left is the rest of one round and all of the next. A round is two syncs in turn if it has a save, and three if the log rolls, which it does every 4 s.
+The sidecar would spare one of those, but it takes no group of over 4 MiB, and a second of the load is more.
 
 ## Indexes that stayed behind
 

@@ -15,6 +15,8 @@ import (
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/replica"
 	. "depotledger.example/depot/internal/replica/replicatest"
+	"depotledger.example/depot/internal/storage/disk/disktest"
+	"depotledger.example/depot/internal/view/watch"
 )
 
 // withMemoryToStall gives the log's tail 10 MiB.
@@ -161,6 +163,65 @@ func TestAWatchReadsManyRecordsAtOnceFromASlowDisk(t *testing.T) {
 				if shown++; c.Item.Key != streamKey(shown) || len(c.Item.Siblings) != 2 {
 					t.Fatalf("change %d is of %s, with %d siblings", shown, c.Item.Key, len(c.Item.Siblings))
 				}
+			}
+		}
+	})
+}
+
+// A record's read takes as long as a sync, and its key is edited again meanwhile.
+func TestAWatchOnASlowDiskShowsAnEditWithinThreeSyncsAndNothingThatACrashTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys, diskTime = 60, 500 * time.Millisecond
+		d, s := NewDepot(t, 1, withMemoryToStall), new(stream)
+		for s.edits < keys {
+			s.deliver(d)
+		}
+		Must(t, d.Store().Flush(t.Context()))
+		w, _, err := d.Watch(t.Context(), "wagon/", d.MustSession())
+		Must(t, err)
+		defer w.Close()
+		d.Files.Before(func(op errorfs.Op) error {
+			if disktest.IsSync(op) || op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "store") {
+				time.Sleep(diskTime)
+			}
+			return nil
+		})
+		began, edits := time.Now(), uint64(400)
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		writer.Go(func() { // the n-th edit comes after n gaps, and is one more sibling of key n%keys
+			for n := range edits {
+				dot, edit := causal.Dot{Origin: causal.NewOrigin(3, 1), Counter: n + 1}, causal.Edit{Key: streamKey(n%keys + 1), Value: []byte("beside")}
+				d.MustDeliver(causal.Batch{First: dot, Time: time.Now().UnixMilli(), Edits: []causal.Edit{edit}}.Append(nil))
+				time.Sleep(frameGap)
+			}
+		})
+		shown, crashed := map[uint64]bool{}, (*disktest.Disk)(nil)
+		var beforeCrash []watch.Change
+		for len(shown) < int(edits) {
+			changes, err := w.Next(t.Context())
+			Must(t, err)
+			for _, c := range changes {
+				for _, v := range c.Item.Siblings {
+					n := v.Dot.Counter - 1
+					if v.Dot.Origin.Member() != 3 || shown[n] {
+						continue
+					}
+					// The first step finds that the disk is slow.
+					if late := time.Since(began) - time.Duration(n)*frameGap; n > 200 && late > 3*diskTime {
+						t.Fatalf("edit %d was shown after %s", n, late)
+					}
+					shown[n] = true
+				}
+			}
+			if crashed == nil && len(shown) > 250 {
+				crashed, beforeCrash = d.Files.Crash(0, 0), changes
+			}
+		}
+		after := d.On(crashed)
+		for _, c := range beforeCrash {
+			if kept := after.MustGet(c.Item.Key).Siblings; len(kept) < len(c.Item.Siblings) {
+				t.Fatalf("%s was shown with %d siblings, and a crash has left %d", c.Item.Key, len(c.Item.Siblings), len(kept))
 			}
 		}
 	})

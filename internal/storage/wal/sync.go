@@ -16,6 +16,9 @@ import (
 // wait at the same time share one sync.
 func (l *Log) Sync(ctx context.Context, position uint64) error { return l.sync(ctx, position, false) }
 
+// BeginSync is Sync without the wait.
+func (l *Log) BeginSync(position uint64) { _, _ = l.wantSync(position, false) }
+
 // SyncSave is Sync for a client's write. Where those are many, it may wait up to saveWait for others to share its sync.
 func (l *Log) SyncSave(ctx context.Context, position uint64) error {
 	return l.sync(ctx, position, true)
@@ -96,6 +99,7 @@ func (l *Log) wantSync(position uint64, save bool) (ended <-chan struct{}, err e
 // other members' edits are filling the core. A lone writer on a quiet member never waits.
 func (l *Log) writeAndGather() error {
 	const crowd, crowdWait, streamEntries = 3, 2 * time.Millisecond, 8
+	const longSync, afterLongSync = 200 * time.Millisecond, 15 * time.Millisecond
 	l.mu.Lock()
 	heldUntil := l.saves.heldUntil
 	l.mu.Unlock()
@@ -123,6 +127,10 @@ func (l *Log) writeAndGather() error {
 	}
 	if callers > 0 && entries >= uint64(streamEntries*callers) {
 		wait = max(wait, l.opts.Budget.Gather())
+		// A watch that this sync has freed reads again at once. If the next had begun, it would wait for two.
+		if took := time.Since(began); took >= longSync {
+			wait = max(wait, took+afterLongSync)
+		}
 	}
 	time.Sleep(wait - time.Since(began))
 	return nil

@@ -19,7 +19,6 @@ import (
 	"depotledger.example/depot/internal/kv"
 	"depotledger.example/depot/internal/roster"
 	"depotledger.example/depot/internal/seal"
-	"depotledger.example/depot/internal/signal"
 	"depotledger.example/depot/internal/storage/store"
 	"depotledger.example/depot/internal/system/dictionary"
 )
@@ -33,9 +32,9 @@ const (
 	queueBytesMax = 16 << 10
 	// The first few small keys of a call to Next wait for no turn. On a full core each turn takes as long as reading every link.
 	promptKeys, promptBytes = 8, 16 << 10
-	// Once a key has taken slowRead, the disk is asked for up to overlappedKeys at once. One at a time, a disk that takes
-	// 50 ms would show 20 changes a second.
-	slowRead, overlappedKeys = 5 * time.Millisecond, 128
+	// Once a key's read or a whole step has taken slowStep, up to pinnedKeys are read at once. One at a time, a disk
+	// that takes 50 ms would show 20 changes a second. See journal/a-disk-that-stalls.md.
+	slowStep, pinnedKeys = 20 * time.Millisecond, 128
 )
 
 // A Change is a key as it is after one or more edits, or word that some
@@ -69,7 +68,7 @@ type Watcher struct {
 	follower *fanout.Follower[edited, position]
 
 	reset bool
-	cold  bool     // the last keys were slow to read
+	slow  bool     // the last keys were slow to read, or to sync
 	keys  []string // changed, and not yet returned
 	// Every change up to done has been returned, and keys has the others up to end.
 	done, end uint64
@@ -84,7 +83,7 @@ type Watches struct {
 	db          *kv.DB
 	hub         *fanout.Hub[edited, position]
 	readers     *semaphore.Weighted
-	overlapping atomic.Bool  // some watcher's reads, each of which may take a thread
+	pinning     atomic.Bool  // only one watcher may at a time, since that takes threads and memory
 	entriesRead atomic.Int64 // of the log, by all the readers
 }
 
@@ -224,12 +223,13 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 		return []Change{{Reset: true, At: w.eng.SessionAt(end)}}, nil
 	}
 	// The keys are read first, so that one sync serves for their edits and for any that have come since.
+	began := time.Now()
 	shown, err := w.eng.View(ctx, func() (position uint64, err error) {
 		CloseAll(changes)
 		changes, position, err = w.read(ctx)
 		return max(position, end), err
 	})
-	if err != nil {
+	if w.slow = time.Since(began) >= slowStep; err != nil {
 		CloseAll(changes)
 		return nil, err
 	}
@@ -246,10 +246,16 @@ func (w *Watcher) take(ctx context.Context) (changes []Change, err error) {
 
 // read returns the first of the changed keys, and how far the log must be synced to show them.
 func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, err error) {
-	began, pace, fetched := time.Now(), w.db.Pace(), false
+	began, pace, pinned := time.Now(), w.db.Pace(), false
+	read := func(ctx context.Context, key string) (kv.Item, uint64, error) {
+		return w.db.ReadWatched(ctx, key, !w.NoContexts)
+	}
 	for bytes := 0; len(changes) < len(w.keys) && bytes < watchBytesMax; {
-		if w.cold && !fetched && w.fetch(w.keys[len(changes):]) {
-			began, fetched = time.Now(), true
+		if keys := w.keys[len(changes):]; w.slow && !pinned && !w.pinning.Swap(true) {
+			defer w.pinning.Store(false)
+			w.eng.Log().BeginSync(w.end) // which so goes on beside the reads
+			read = w.db.Pin(keys[:min(len(keys), pinnedKeys)], !w.NoContexts).ReadWatched
+			began, pinned = time.Now(), true
 		} else if len(changes) > 0 && time.Since(began) >= watchReadTime {
 			break
 		}
@@ -257,8 +263,8 @@ func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, 
 			pace.Yield()
 		}
 		asked := time.Now()
-		item, touched, err := w.db.ReadWatched(ctx, w.keys[len(changes)], !w.NoContexts)
-		w.cold = w.cold || time.Since(asked) >= slowRead
+		item, touched, err := read(ctx, w.keys[len(changes)])
+		w.slow = w.slow || time.Since(asked) >= slowStep
 		skipped := errors.As(err, new(dictionary.Undecodable))
 		if err != nil && !skipped {
 			if len(changes) > 0 {
@@ -270,19 +276,4 @@ func (w *Watcher) read(ctx context.Context) (changes []Change, position uint64, 
 		position, bytes = max(position, touched), bytes+item.Memory()
 	}
 	return changes, position, nil
-}
-
-// fetch brings the records of the first of some keys into the system's cache, and reports whether it has.
-func (w *Watcher) fetch(keys []string) bool {
-	if len(keys) < 2 || w.overlapping.Swap(true) {
-		return false
-	}
-	defer w.overlapping.Store(false)
-	now := w.eng.Store().Moment()
-	defer now.Close()
-	w.cold = slowRead <= signal.Overlap(min(len(keys), overlappedKeys), func(i int) {
-		record, _ := now.Read(keys[i]) // the read that follows meets any error again
-		record.Close()
-	})
-	return true
 }
