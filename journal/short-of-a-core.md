@@ -56,6 +56,22 @@ Earlier pairs, before lulls, showed no clear gain. In three of them our host too
 
 Its worst member loses four fifths of its core for 5 s at a time. Frames, messages and wakeups then take 4% of a core, and edits 12 to 15%. So what is left is the cost of an edit, and the target of 300 ms is out of reach on such hosts.
 
+**Among 600 modelled members the gain is smaller,** and was within the noise for one seed. With their own costs, and hosts that take 8.6% of the median core and 52% of the worst, two seeds' p99 went from 2,652 and 1,096 ms to 2,055 and 1,190.
+The typical time went from 865 and 505 to 720 and 294, and the p99 at all but six from 283 and 309 to 262 and 265.
+
+## Fewer wakeups
+
+A link left [the beat](work-in-beats.md) after 60 ms of silence. So a member that had asked for frames 115 ms apart woke for each of them, which was more often than a healthy one. Its links now stay on the beat, and that comes once in each linger.
+These are three pairs in turn, of a real member that was forced to ask and to shed, with a whole core. The command is the first above, with no index, disorder or theft, 100,000 records, 1 GiB and 10 s. The figures above were taken without this.
+
+| | before | after |
+| --- | --- | --- |
+| µs an edit | 8.3; 8.8; 8.0 | 7.5; 6.4; 7.3 |
+| times a second that a thread went to sleep | 842; 838; 867 | 525; 524; 525 |
+| shown, typical ms | 63; 65; 60 | 77; 73; 79 |
+
+With it, the p99 of the 144 modelled members is 389; 1,095; 1,206; 383 ms. A beat of two lingers took 7.9, 6.8 and 7.5 µs against 8.0, 8.9 and 7.0, and added 14 ms, so we left it.
+
 ## What else we tried
 
 These are the same seeds, on a first version with a half-life of two rounds, in a model whose compaction gave way by the wait. Runs are chaotic, so take under a third for noise.

@@ -17,6 +17,7 @@ type beat struct {
 	began         time.Time    // as lingers are counted
 	cycle         atomic.Int64 // nanoseconds in some whole lingers, which beats divide evenly; zero while frames are read as they come
 	frames, edits atomic.Int64 // since the last review
+	asked         atomic.Int64 // the longer linger that this member asks of its links, or zero
 	reviewed      time.Time
 	alarms
 }
@@ -31,7 +32,7 @@ func (b *beat) count(edits int) {
 func (b *beat) review(now time.Time, linger time.Duration, cores int) {
 	cycle := linger * max(1, beatMax/linger)
 	frames, edits, since := time.Duration(b.frames.Swap(0)), time.Duration(b.edits.Swap(0)), now.Sub(b.reviewed)
-	if frames*beatOf(cycle) <= beatFrames*since || edits*time.Second <= beatEdits*since || cores > 1 {
+	if frames*b.of(cycle) <= beatFrames*since || edits*time.Second <= beatEdits*since || cores > 1 {
 		cycle = 0
 	}
 	b.reviewed = now
@@ -43,7 +44,14 @@ func (b *beat) stretch(linger time.Duration) time.Duration {
 	return max(linger, time.Duration(b.cycle.Load()))
 }
 
-func beatOf(cycle time.Duration) time.Duration {
+// framesApart returns the linger that this member asks for, or zero.
+func (b *beat) framesApart() time.Duration { return time.Duration(b.asked.Load()) }
+
+// of returns the time between beats. A member that has asked for fewer frames wakes more seldom too.
+func (b *beat) of(cycle time.Duration) time.Duration {
+	if b.framesApart() > 0 {
+		return cycle
+	}
 	beats := (cycle + beatMax - 1) / beatMax
 	return (cycle + beats - 1) / beats
 }
@@ -54,7 +62,7 @@ func (b *beat) next(now time.Time) time.Time {
 	if cycle == 0 {
 		return time.Time{}
 	}
-	gone, every := now.Sub(b.began)%cycle, beatOf(cycle)
+	gone, every := now.Sub(b.began)%cycle, b.of(cycle)
 	return now.Add(min(every-gone%every, cycle-gone))
 }
 

@@ -25,6 +25,20 @@ func TestBeatsAreNeverFarApartAndEachLongLingerEndsOnOne(t *testing.T) {
 	}
 }
 
+func TestAMemberThatAsksForFewerFramesReadsOnceInEachLinger(t *testing.T) {
+	const linger = 23 * time.Millisecond
+	began := time.Unix(0, 0)
+	b := beat{began: began, reviewed: began}
+	b.asked.Store(int64(5 * linger))
+	for range 150 { // too few for the usual beat
+		b.count(100)
+	}
+	b.review(began.Add(time.Second), linger, 1)
+	if next := b.next(began.Add(linger)); next != began.Add(2*linger) {
+		t.Errorf("the beat after %v is at %v", linger, next.Sub(began))
+	}
+}
+
 func TestOnlyABusyMemberWithOneCoreHasABeat(t *testing.T) {
 	began := time.Unix(0, 0)
 	for _, c := range []struct{ frames, edits, cores int }{{100, 25_000, 1}, {1000, 5000, 1}, {1000, 25_000, 2}} {

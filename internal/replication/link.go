@@ -150,7 +150,7 @@ func (l *link) do(alter func()) error {
 func (l *link) step(e protocol.Event) error { return l.do(func() { l.g.core.Step(time.Now(), e) }) }
 
 func (l *link) read() error {
-	l.conn.Gather(l.g.beat.forReader)
+	l.conn.Gather(l.g.beat.forReader, l.g.beat.framesApart)
 	for pace, unbroken := l.g.Budget.Scheduler().Link(), 0; ; { // unbroken counts the bytes since the link last waited
 		var kind byte
 		var payload []byte

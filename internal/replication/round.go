@@ -50,6 +50,7 @@ func (g *Gossip) keepTicking() {
 			}
 			g.core.Step(time.Now(), tick)
 			next = g.core.NextTick()
+			g.beat.asked.Store(int64(g.core.AskedLinger()))
 			g.noteBacklog()
 		})
 		if beat := g.beat.next(next); !beat.IsZero() {

@@ -122,7 +122,7 @@ func (f *Feeder) Close() {
 // read takes what the member sends to a peer, until the link ends.
 func (f *Feeder) read(p *peer) error {
 	var b causal.Batch
-	for heads := map[causal.Origin]causal.Hash{}; ; {
+	for heads, ends := map[causal.Origin]causal.Hash{}, (causal.Clock{}); ; {
 		kind, payload, err := wire.Receive(p.conn, wire.FrameBytesMax)
 		if err == nil && kind == wire.KindMessage {
 			err = p.hearMessage(payload)
@@ -140,12 +140,14 @@ func (f *Feeder) read(p *peer) error {
 			b.Reset()
 			if err := b.Parse(form.Plain); err != nil {
 				return err
-			} else if heads[b.First.Origin].Differs(b.Follows) {
+			}
+			// A subscription that has begun again skips some. Any other gap fails in hear.
+			if ends[b.First.Origin]+1 == b.First.Counter && heads[b.First.Origin].Differs(b.Follows) {
 				return fmt.Errorf("the batch before %s came changed", b.First)
 			} else if err := f.hear(p, &b); err != nil {
 				return err
 			}
-			heads[b.First.Origin] = b.Hash
+			heads[b.First.Origin], ends[b.First.Origin] = b.Hash, b.Last().Counter
 		}
 	}
 }

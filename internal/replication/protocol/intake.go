@@ -49,3 +49,6 @@ func (in *intake) linger() time.Duration {
 	}
 	return min(2*in.peak, c.LingerSaturated).Truncate(c.Linger())
 }
+
+// AskedLinger returns Status.Linger, as the links are told it.
+func (c *Core) AskedLinger() time.Duration { return c.status.Linger }

@@ -8,7 +8,8 @@ import (
 const (
 	// After gatherBytes since it last waited, a reader takes the next as they come, so gathering never limits its speed.
 	gatherBytes = 32 << 10
-	// gatherIdle is the silence that ends gathering. A connection that is read more seldom never begins it.
+	// gatherIdle is the silence that ends gathering, beyond what the peer has been asked for. A connection that is read
+	// more seldom never begins it.
 	gatherIdle = 60 * time.Millisecond
 )
 
@@ -17,6 +18,7 @@ const (
 type gatherer struct {
 	socket syscall.RawConn
 	next   func(now time.Time) <-chan struct{}
+	apart  func() time.Duration
 	on     bool      // the socket does not wake the process for less than gatherBytes
 	full   bool      // the last read filled its buffer, so more may be waiting
 	readAt time.Time // of the last bytes
@@ -30,11 +32,12 @@ type gatherer struct {
 }
 
 // Gather has a busy connection read only when the channel that next returns is closed. While that is nil, bytes are
-// read as they come. It does nothing for a connection that is not a socket. Only the goroutine that receives may call it.
-func (c *Conn) Gather(next func(now time.Time) <-chan struct{}) {
+// read as they come. apart returns how seldom the peer has been asked to send, or zero.
+// It does nothing for a connection that is not a socket. Only the goroutine that receives may call it.
+func (c *Conn) Gather(next func(now time.Time) <-chan struct{}, apart func() time.Duration) {
 	if conn, ok := c.wire.Conn.(syscall.Conn); ok && canGather {
 		if socket, err := conn.SyscallConn(); err == nil {
-			g := &gatherer{socket: socket, next: next}
+			g := &gatherer{socket: socket, next: next, apart: apart}
 			g.readNow = func(fd uintptr) { g.n, g.waits = readNow(fd, g.into) }
 			c.wire.gatherer = g
 		}
@@ -44,7 +47,7 @@ func (c *Conn) Gather(next func(now time.Time) <-chan struct{}) {
 // gather reads what has come by the next of the set times. It returns 0 if the caller must read in the usual way,
 // which finds any error.
 func (g *gatherer) gather(p []byte, now time.Time) int {
-	for look := g.full || !g.on; now.Sub(g.readAt) < gatherIdle; look, now = false, time.Now() {
+	for look := g.full || !g.on; now.Sub(g.readAt) < g.idle(); look, now = false, time.Now() {
 		due := g.next(now)
 		if due == nil || !look && g.bytes >= gatherBytes {
 			break
@@ -64,6 +67,8 @@ func (g *gatherer) gather(p []byte, now time.Time) int {
 	g.set(false)
 	return 0
 }
+
+func (g *gatherer) idle() time.Duration { return gatherIdle + g.apart() }
 
 func (g *gatherer) set(on bool) {
 	bytes := 1

@@ -30,7 +30,7 @@ func gatheringPair(t *testing.T, timeout time.Duration) (near, far *Conn) {
 		due := make(chan struct{})
 		time.AfterFunc(time.Millisecond, func() { close(due) })
 		return due
-	})
+	}, func() time.Duration { return 0 })
 	return near, far
 }
 
@@ -66,5 +66,16 @@ func TestAConnectionThatFallsSilentLeavesTheBeatAndTimesOut(t *testing.T) {
 	near.wire.timeout = time.Millisecond
 	if _, _, err := near.Receive(1); !errors.Is(err, os.ErrDeadlineExceeded) || near.wire.gatherer.on {
 		t.Errorf("the silence gave %v, and it gathers: %v", err, near.wire.gatherer.on)
+	}
+}
+
+func TestAConnectionStaysOnTheBeatThroughTheSilenceThatItsPeerWasAskedFor(t *testing.T) {
+	near, far := gatheringPair(t, time.Minute)
+	exchange(t, near, far, 1)
+	near.wire.gatherer.apart = func() time.Duration { return time.Minute }
+	sent := make(chan error, 1)
+	time.AfterFunc(2*gatherIdle, func() { sent <- far.Send(1, nil) })
+	if _, _, err := near.Receive(1); errors.Join(err, <-sent) != nil || !near.wire.gatherer.on {
+		t.Errorf("the frame gave %v, and it gathers: %v", err, near.wire.gatherer.on)
 	}
 }

@@ -118,7 +118,7 @@ func (w *wire) Read(p []byte) (n int, err error) {
 	}
 	waited := time.Since(now)
 	if g := w.gatherer; g != nil {
-		if g.full = n == len(p); g.on || waited < gatherIdle {
+		if g.full = n == len(p); g.on || waited < g.idle() {
 			g.readAt = now.Add(waited)
 		}
 	}

@@ -11,6 +11,9 @@ func (m *member) beat() {
 	f, core := m.f, m.core
 	linger := core.Linger()
 	beats := (linger + beatMax - 1) / beatMax
+	if core.AskedLinger() > 0 {
+		beats = 1
+	}
 	every := (linger + beats - 1) / beats
 	gone := (f.now - m.began) % linger
 	f.at(f.now+min(every-gone%every, linger-gone), func() {
@@ -67,7 +70,7 @@ func (e *end) hasArrived() bool { return len(e.onWay) > 0 && e.onWay[0].arrivesA
 func (m *member) busyConnections() (n int) {
 	const idle = 60 * time.Millisecond
 	for _, e := range m.links {
-		if m.f.now-e.heardAt < idle {
+		if m.f.now-e.heardAt < idle+m.core.AskedLinger() {
 			n++
 		}
 	}
