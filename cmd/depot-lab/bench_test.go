@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"depotledger.example/depot/internal/lab/cluster"
 	"depotledger.example/depot/internal/lab/report"
+	"depotledger.example/depot/internal/storage/vfs"
 )
 
 // lab runs a command line, and returns what it printed.
@@ -145,6 +148,34 @@ func TestACrowdOfEdgesIsComparedWithNone(t *testing.T) {
 	wantFigures(t, out, "clock_origins_with_edges context_with_edges trimmed_after_with_edges")
 }
 
+// returnSeconds is the bound of 20 rounds. A return makes some seventy syncs, so it is held to that only where those
+// cost nothing. On a disk it has the benchmark's --after and --patience.
+const returnSeconds = 20
+
+// memoryDir returns a temporary folder, which is in memory if the machine has room there.
+func memoryDir(t *testing.T) (dir string, inMemory bool) {
+	const memory, room = "/dev/shm", 4 << 30
+	if usage, err := vfs.Default.GetDiskUsage(memory); err != nil || usage.AvailBytes < max(room, usage.TotalBytes/4) {
+		return t.TempDir(), false
+	}
+	dir, err := os.MkdirTemp(memory, "depot-lab-test-")
+	if err != nil {
+		return t.TempDir(), false
+	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) }) // a restart clears whatever is left
+	return dir, true
+}
+
+func wantAtMost(t *testing.T, out, name string, limit float64) {
+	t.Helper()
+	_, rest, _ := strings.Cut(out, "\n"+name+": ")
+	var figure float64
+	if _, err := fmt.Sscan(rest, &figure); err != nil || figure > limit {
+		t.Errorf("%s should be at most %v in:\n%s", name, limit, out)
+	}
+	t.Logf("%s: %v", name, figure)
+}
+
 func TestAMemberReturnsToOneThatIsFed(t *testing.T) {
 	t.Parallel()
 	binary, err := depotProgram()
@@ -152,11 +183,15 @@ func TestAMemberReturnsToOneThatIsFed(t *testing.T) {
 		t.Fatal(err)
 	}
 	const small = "bench return --records 5000 --rate 1000 --own-rate 50 --warmup 0s --duration 2s --after 20s --memory 32MiB --no-pin --patience 1m"
-	out, err := lab(t, small, "--depot", binary, "--dir", t.TempDir())
+	dir, inMemory := memoryDir(t)
+	out, err := lab(t, small, "--depot", binary, "--dir", dir)
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	wantFigures(t, out, "refill refill_bytes stayer_store_in_stall")
+	if inMemory {
+		wantAtMost(t, out, "refill", returnSeconds)
+	}
 }
 
 func TestMembersRejoinSeveralThatAreFed(t *testing.T) {
@@ -166,9 +201,13 @@ func TestMembersRejoinSeveralThatAreFed(t *testing.T) {
 		t.Fatal(err)
 	}
 	const small = "bench rejoin --records 5000 --rate 500 --own-rate 50 --warmup 0s --duration 2s --after 20s --memory 32MiB --no-pin --patience 1m"
-	out, err := lab(t, small+" --relays 1 --returning 2 --documents --index", "--depot", binary, "--dir", t.TempDir())
+	dir, inMemory := memoryDir(t)
+	out, err := lab(t, small+" --relays 1 --returning 2 --documents --index", "--depot", binary, "--dir", dir)
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	wantFigures(t, out, "taken_in back_to_current_after_2s slowest_query")
+	if inMemory {
+		wantAtMost(t, out, "back_to_current_after_2s", returnSeconds)
+	}
 }
