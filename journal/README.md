@@ -126,6 +126,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Give the indexes a state delta as edits, and read no document](a-state-delta-as-edits.md) | 2027-01-10 | In force |
 | [Let no member's core set the pace of a shared state delta](a-holder-reads-ahead.md) | 2027-01-10 | In force |
 | [Ask each author once about the escrows that a split leaves](escrows-after-a-split.md) | 2027-01-10 | In force |
+| [What still slows a return](what-still-slows-a-return.md) | 2027-01-10 | In force |
 | [Send a state delta's records in columns](state-deltas-in-columns.md) | 2027-01-04 | In force |
 | [Keep each block's age, so that a small gap costs no pass](block-ages.md) | 2027-01-04 | In force |
 | [Sync the log before a state delta is compared with the records](sync-before-staging.md) | 2027-01-04 | In force |
