@@ -190,7 +190,7 @@ func (r *Reading) Context(h *Header, f *Frontier) Context {
 	if h.Floor != 0 {
 		var listed []Range
 		c.Horizon, listed = f.horizon(h.Floor, r.except)
-		c.Seen = NewDotSet(slices.Concat(listed, c.Seen)...)
+		c.Seen = NewDotSet(interleave(listed, c.Seen)...)
 	} else {
 		// A version that is left out may have taken something that the context covers, so the context must name it (R34).
 		mayHaveTaken := r.taken || len(h.Gone) > 0 || !h.Bans.OnlyFirsts()

@@ -29,14 +29,31 @@ type DotSet []Range
 
 // NewDotSet returns the set of ranges that may overlap, and be in any order. It reuses their memory.
 func NewDotSet(ranges ...Range) DotSet {
-	slices.SortFunc(ranges, func(a, b Range) int {
-		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.After, b.After))
-	})
+	slices.SortFunc(ranges, byStart)
 	set := DotSet(ranges[:0])
 	for _, r := range ranges {
 		set = set.extend(r)
 	}
 	return slices.Clip(set)
+}
+
+func byStart(a, b Range) int {
+	if a.Origin != b.Origin {
+		return cmp.Compare(a.Origin, b.Origin)
+	}
+	return cmp.Compare(a.After, b.After)
+}
+
+// interleave returns a copy of two lists of ranges. It is in order if they are, and NewDotSet then has nothing to move.
+func interleave(a, b []Range) []Range {
+	both := make([]Range, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if byStart(a[0], b[0]) > 0 {
+			a, b = b, a
+		}
+		both, a = append(both, a[0]), a[1:]
+	}
+	return append(append(both, a...), b...)
 }
 
 // extend adds a range that begins no earlier than the last. It is for a set that is still being built.
@@ -81,7 +98,7 @@ func (s DotSet) Union(other DotSet) DotSet {
 	} else if len(other) == 0 || slices.Equal(s, other) {
 		return s
 	}
-	return NewDotSet(slices.Concat(s, other)...)
+	return NewDotSet(interleave(s, other)...)
 }
 
 // Without returns the dots of s that are not in other.
