@@ -5,7 +5,7 @@ import "sync"
 // A Scratch has room for a usual document several times over, in about 50 KiB.
 const scratchVersions, scratchParts, scratchNodes = 32, 256, 96
 
-// A Scratch is memory for a document that is merged, looked at and forgotten. Such merges would otherwise make a quarter of
+// A Scratch is memory for a document that is merged, looked at or patched, and forgotten. Such merges would otherwise make a quarter of
 // a loaded member's garbage. What does not fit is allocated, and nothing fits in the zero value.
 type Scratch struct {
 	versions slab[version]
@@ -27,7 +27,7 @@ var scratches = sync.Pool{New: func() any {
 // NewScratch returns one for a single Merge.
 func NewScratch() *Scratch { return scratches.Get().(*Scratch) }
 
-// Release ends the life of s and of its document. The views, fields and contexts that the document has given stay valid.
+// Release ends the life of s and of its document. The views, fields, contexts and drafts that the document has given stay valid.
 func (s *Scratch) Release() {
 	if len(s.byPath) > scratchNodes { // a map never shrinks
 		return

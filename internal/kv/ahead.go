@@ -67,7 +67,9 @@ func (d documents) prepareUnlocked(
 		}
 		record, f = &read, f.Under(d.db.eng.StableFrontier().Watermark) // by which the read has settled it
 	}
-	if d.merge(ctx, op, *record, func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }) != nil {
+	scratch := document.NewScratch()
+	defer scratch.Release()
+	if d.mergeIn(ctx, scratch, op, *record, func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }) != nil {
 		return nil, 0
 	}
 	whole, _ := record.Narrow() // the edit and its answer may each name every version

@@ -163,12 +163,9 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 		}
 		defer d.small.Release(1)
 	}
-	scratch, kept := new(document.Scratch), small && how.at != nil
-	if !kept {
-		scratch = document.NewScratch()
-		defer scratch.Release()
-	}
-	err = d.mergeIn(ctx, scratch, Op{Key: key}, record, func(doc *document.Document) {
+	merged := mergedDocument{key: key, scratch: document.NewScratch()}
+	err = d.mergeIn(ctx, merged.scratch, Op{Key: key}, record, func(doc *document.Document) {
+		merged.doc = doc
 		if item = (Item{Key: key, Document: doc.View()}); how.frontier != nil {
 			item.Context = doc.Context(how.frontier)
 		}
@@ -181,10 +178,12 @@ func (d documents) item(ctx context.Context, key string, record store.Record, ho
 		if doc.Collapsible() || !how.stored && doc.HasBans() && len(item.Context.Bans) == 0 {
 			d.db.eng.Garbage().CollapseSoon(key)
 		}
-		if kept {
-			d.read.keep(key, doc, *how.at)
-		}
 	})
+	if err == nil && small && how.at != nil {
+		d.read.keep(merged, *how.at)
+	} else {
+		merged.scratch.Release()
+	}
 	return item, err
 }
 
@@ -253,8 +252,9 @@ func (v *validation) run(doc []byte) error {
 func (d documents) prepareSmall(op Op, record *store.Record, f *causal.Frontier, origin causal.Origin) (p *prepared, err error) {
 	op.locked = true
 	prepare := func(doc *document.Document) { p = d.prepare(op, doc, f, origin) }
-	if doc := d.read.take(op.Key); doc != nil {
-		prepare(doc)
+	if kept := d.read.take(op.Key); kept != nil {
+		defer kept.scratch.Release()
+		prepare(kept.doc)
 		return p, nil
 	}
 	if record == nil { // it is small, and has not changed
@@ -266,7 +266,9 @@ func (d documents) prepareSmall(op Op, record *store.Record, f *causal.Frontier,
 		}
 		record = &read
 	}
-	if err := d.merge(d.db.eng.Context(), op, *record, prepare); err != nil {
+	scratch := document.NewScratch()
+	defer scratch.Release()
+	if err := d.mergeIn(d.db.eng.Context(), scratch, op, *record, prepare); err != nil {
 		return nil, fmt.Errorf("%q: %w", op.Key[len(document.Prefix):], err)
 	}
 	return p, nil

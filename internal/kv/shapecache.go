@@ -56,7 +56,7 @@ func (c *shapeCache) readShape(key string) (shape, error) {
 	return quickShape(key, record), err
 }
 
-// These bound the documents that are kept merged to 8 MiB.
+// These bound the documents that are kept merged to 8 MiB, apart from their scratches.
 const mergedSlots, mergedBytesMax = 16, 512 << 10
 
 // mergedDocuments hands the document that a read has merged to the patch that follows at once, as an Update's does.
@@ -66,27 +66,34 @@ type mergedDocuments struct {
 }
 
 type mergedDocument struct {
-	key string
-	doc *document.Document
-	at  engine.Moment // before it was read
+	key     string
+	doc     *document.Document
+	scratch *document.Scratch // that doc is in; whoever takes this from its slot releases it
+	at      engine.Moment     // before it was read
 }
 
 func (m *mergedDocuments) slot(key string) *atomic.Pointer[mergedDocument] {
 	return &m.slots[maphash.String(m.db.seed, key)%mergedSlots]
 }
 
-// keep takes over doc.
-func (m *mergedDocuments) keep(key string, doc *document.Document, at engine.Moment) {
-	if doc.Memory() <= mergedBytesMax {
-		m.slot(key).Store(&mergedDocument{key, doc, at})
+// keep takes over a document and its scratch.
+func (m *mergedDocuments) keep(merged mergedDocument, at engine.Moment) {
+	if merged.at = at; merged.doc.Memory() > mergedBytesMax {
+		merged.scratch.Release()
+	} else if old := m.slot(merged.key).Swap(new(merged)); old != nil {
+		old.scratch.Release()
 	}
 }
 
 // take gives up a key's document, or returns nil if it has none that is current. It needs the write lock.
-func (m *mergedDocuments) take(key string) *document.Document {
+func (m *mergedDocuments) take(key string) *mergedDocument {
 	slot := m.slot(key)
-	if kept := slot.Load(); kept != nil && kept.key == key && slot.CompareAndSwap(kept, nil) && m.db.eng.UnchangedSince(key, kept.at) {
-		return kept.doc
+	kept := slot.Load()
+	if kept == nil || kept.key != key || !slot.CompareAndSwap(kept, nil) {
+		return nil
+	} else if !m.db.eng.UnchangedSince(key, kept.at) {
+		kept.scratch.Release()
+		return nil
 	}
-	return nil
+	return kept
 }
