@@ -270,6 +270,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | --- | --- | --- |
 | [Send a full core's answers together](answers-together.md) | 2027-01-10 | In force |
 | [Refuse at once a call that would wait too long](shed-calls.md) | 2027-01-10 | In force |
+| [Play each trouble again, and stop making calls cheaper](troubles-in-release-4.md) | 2027-01-10 | In force |
 | [Let refusals have more than half of the core](overload-without-collapse.md) | 2027-01-10 | In force |
 | [Keep what was signed beside its document, and let unseen edits amend it](seals.md) | 2027-01-10 | In force |
 | [Spread a file's record to all, and its bytes to a few](files.md) | 2027-01-10 | In force |

@@ -26,7 +26,8 @@ At lower rates a refusal took up to 42 µs, since its client and its caches had 
 
 ## The design
 
-- While calls are refused, they get 8 ms of each round, and refusals take what they need. Other work that takes no turns is still held to half.
+- While calls are refused, they get up to 8 ms of each round, and refusals take what they need. Other work that takes no turns is still held to half.
+- The sockets are then looked at only every 8 ms, so that refusals and calls each come in long bouts.
 - One connection's refusals come at least 250 ms apart. That bounds what clients cost which ignore `Retry-After`. A call that can be served never waits for it.
 - A call that has waited 100 ms for its turn asks the kernel whether its client has left, and is refused if so.
 - A connection's timers are only ever brought forward, so a usual call moves none. A run of one token's calls copies the token once.
@@ -36,17 +37,22 @@ At lower rates a refusal took up to 42 µs, since its client and its caches had 
 One member on one core, with 50,000 documents in memory, and 9,000 connections from three other cores (from one in the two runs of 48). Capacity is taken on 256 connections just before each 8 s of overload.
 **The host was busy, and the same edit took 140 to 320 µs from one minute to the next,** so single figures mean little. Runs in which the host took over a fifth of the core are left out: those gave 13 to 113% before, and 37 to 93% now.
 
-| edits that succeed, % of capacity | before | now | target |
-| --- | --- | --- | --- |
-| 1.2 times | 112 | 76 | 80 |
-| 2 times | 38, 64 | 33, 39, 44, 47, 48, 48, 72 | 80 (missed) |
-| 4 times | 7, 27 | 27, 40, 52 | 80 (missed) |
-| 4,000 clients that call again at once | 30, 35 | 80, 80 | |
-| another token's median edit at 4 times, ms | 157, 724 | 10, 36, 39 | |
-| calls that timed out at 4 times | 4,400; 73,000 | 50; 1,200; 1,300 | |
+| edits that succeed, % of capacity | before | with all but the rarer looks | now | target |
+| --- | --- | --- | --- | --- |
+| 1.2 times | 62, 112 | 54, 55, 64, 68, 76 | 79, 81 | 80 (missed in one) |
+| 2 times | 38, 58, 64 | 33 to 72 in 11 runs, with a median of 48 | 53, 79 | 80 (missed) |
+| 4 times | 7, 27, 49 | 27, 40, 47, 52 | 17, 26 | 80 (missed) |
+| 4,000 clients that call again at once | 30, 35 | 80, 80 | 70 | |
+| another token's median edit at 4 times, ms | 46, 157, 724 | 10, 24, 36, 39 | 59, 63 | |
 
-The collapse is gone. At two times nothing is gained, and under half of what the first table allows is often served. No read is wasted there: as many writes are made as reads. An edit is dearer among refusals, and the collector takes a tenth, most of it for the connections' stacks.
-Saves with no read before them are cheap, and their refusals are parsed. **In one run, 56% succeeded at 1.2 times and 4% at two,** where refusals filled the core.
+The last runs had 6 s of overload. In turn with those of the last column, the build without the rarer looks gave 54 and 64% at 1.2 times, and 64 and 50% at two. Another token's median edit there rose from 6 or 7 ms to 15 or 25.
+
+The old build collapsed once refusals filled half of the core, which its best run at 4 times did not reach. **This one still does once they fill nearly all of it.**
+The last two runs at 4 times met a quick host, and so were offered 29,000 and 39,000 edits a second. In the second, what succeeded fell to 4% in the last two seconds.
+**We first gave calls 8 ms only if the look had taken as long.** At 1.2 and 2 times it had not, so rounds shrank to a fraction of a millisecond, and each woke the clients for a few answers.
+No read is wasted: as many writes are made as reads. But an edit is dearer among 9,000 connections, and the collector takes up to a tenth. A new cluster also trains its second dictionary at 30 s, and in runs that met that, calls timed out for a moment.
+
+Saves with no read before them are cheap, and their refusals are parsed. **54% succeed at 1.2 times and 7% at two,** where 30,000 refusals a second fill the core.
 
 ## What lost
 

@@ -64,3 +64,11 @@ func (s *Scheduler) Refuse() {
 func callsQuantum(look time.Duration, refused int64) time.Duration {
 	return max(quanta[calls], min(look, amidRefusals), look-time.Duration(refused)*refusalMost)
 }
+
+// lookGap returns how long the classes take turns between two looks at the sockets, given how many calls the last refused.
+func lookGap(refused int64) time.Duration {
+	if refused > 0 {
+		return amidRefusals
+	}
+	return liveSlice
+}

@@ -186,7 +186,7 @@ func (s *Scheduler) run() {
 		} else if c != calls {
 			s.serve(c, quanta[c])
 		}
-		if time.Since(polled) >= liveSlice || s.awaitsLull() {
+		if time.Since(polled) >= lookGap(refused) || s.awaitsLull() {
 			began := time.Now()
 			s.refused.Store(0)
 			s.look()
