@@ -1,6 +1,9 @@
 package budget
 
 import (
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,5 +54,28 @@ func TestAFewRefusalsLeaveCallsTheirHalfBesideOtherWorkThatTakesNoTurns(t *testi
 	const look = 200 * time.Millisecond
 	if quantum := callsQuantum(look, 10); quantum < look*9/10 {
 		t.Errorf("after a look of %v, calls get %v", look, quantum)
+	}
+}
+
+// A slow machine only makes the looks rarer.
+func TestTheSocketsAreReadSeldomWhileCallsAreRefused(t *testing.T) {
+	const workers, slices = 8, 25
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var looks atomic.Int64
+	s, began := new(Scheduler), time.Now()
+	s.poll = func() { looks.Add(1); s.Refuse() }
+	var all sync.WaitGroup
+	for range workers {
+		all.Go(func() {
+			for range slices {
+				s.wait(calls, "script")
+				for began := time.Now(); time.Since(began) < liveSlice; {
+				}
+			}
+		})
+	}
+	all.Wait()
+	if most := int64(time.Since(began)/amidRefusals) + 2*slices; looks.Load() == 0 || looks.Load() > most {
+		t.Errorf("the sockets were read %d times, and want from 1 to %d", looks.Load(), most)
 	}
 }
