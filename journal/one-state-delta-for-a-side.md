@@ -20,7 +20,7 @@ If not, or if its holder has no parcel within three rounds, it asks for its own,
 Parts are numbered, and every parcel of one snapshot has the same. A follower whose holder is lost goes on from the next one above, at the part where it stopped. If the first member or its sender is lost, the side begins again, and shares at most once more.
 
 The model of real replicas now has them install each other's parcels, and the schedules of `Sides` put faults around the heal.
-On real processes it has run only among twelve members. No test gives a follower another branch than its holder has, and no recorded run is known to have shared one: `depot-lab record --members 7 --faults cut,kill,power --seed 6` has logs short enough to try.
+It has [since run among 600](a-holder-reads-ahead.md). No test gives a follower another branch than its holder has. One run of `depot-lab record --members 7 --faults cut,kill,power --seed 6 --duration 80s` installed 130 state deltas, began to share 13, and passed.
 
 ## What was not built
 
