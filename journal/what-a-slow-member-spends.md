@@ -22,3 +22,18 @@ Every member does so at about the same moment, ten seconds into a load. Memory t
 | what failed | |
 | --- | --- |
 | searching each batch's bytes for the shared prefix | 0.28 to 0.18 µs. Its first byte is common in a batch |
+
+## Where that leaves an edit
+
+`bench feed` with three indexes, two million documents and 20,000 edits a second ran in turn on a crowded machine. The later program has the same days' changes to links and calls too.
+
+| | 890b8502 | e4d3efcb |
+| --- | --- | --- |
+| µs an edit | 14.1; 13.6 | 13.7; 13.4 |
+
+That is within the noise, and less than the parts above add up to. **So a third of release 3.0's time is still missed,** at [about 0.55](what-an-edit-still-costs.md#what-stands-in-the-way). Release 3.0 was not run again.
+
+`BenchmarkCatchUp -documents 2000000 -edits 2500000` on one core took 406,000, 453,000 and 490,000 edits a second until a query was answered. With the last flush that is 310,000, 345,000 and 366,000, so 400,000 is met only without it. The earlier program was not run beside it.
+
+Nothing was changed for a query's p99. A page of 100 took 7.5 ms of the processor, and no part of it over a quarter. The one run had 20 queries a second on a machine whose host was busy, and a p99 of 211 ms.
+Profile-guided compilation, which [has gained nothing four times](a-beat-for-fewer-edits.md), was not tried again. Collecting garbage was 0.6% of the slow members' time.
