@@ -23,7 +23,19 @@ It must keep up with 5,000 new readings a second, for under 5% of each other mem
 | Find the overdue by an index | Not built. It would spare the sweeper its walk, and cost every member the index's upkeep |
 
 **The cost.** [This program](paths/expiry-cost.py) runs three members on a core each. A backlog of 300,000 readings went in 33 and 35 s. Each delete cost the sweeper 57 µs, and each other member 10 to 11 µs, with its trimming and compaction.
-At 5,000 a second that is 5 to 6% of a core. A poll of 600 members has not been measured.
+That includes a compaction of the whole store once it rests. Under a steady 5,000 readings a second, with a grace of 30 s, it kept up: 265,000 to 342,000 documents were left at the end of each window of 90 s.
+
+| share of one core | no expiry, three windows | the first window with one | the next four |
+| --- | --- | --- | --- |
+| a member that only receives | 3.0 to 3.4% | 9.9% | 6.0 to 7.0% |
+| the member that takes all the readings | 15.0 to 17.3% | 24.1% | 21.1 to 22.7% |
+| the sweeper | 3.1 to 3.7% | 34.7% | 30.3 to 39.4% |
+
+So a member that receives pays 3 to 4%, within the target. **It is missed at first,** at 6.5%: the deletes bring on [renewals of the dictionary](renewing-dictionaries.md), which were a third of that member's time in a profile of such a window, and which then grow rarer.
+**It is also missed at a member that takes all 5,000 readings itself,** at about 5.5%, for a reason that we have not profiled.
+The windows are of one run each, on a shared machine, with the data in memory and no index. Two earlier runs' first windows gave 8.8 and 8.9% at the receiver, and a third 11.2%.
+
+Neither a sweep among 600 members nor a prefix of millions has been measured. Each sweep reads its whole prefix, so with tens of millions the delay will pass ten minutes.
 
 **The checks.** Stories play each fault with whole members in the simulator. Random histories have four members, cuts, power cuts, lost disks and wrong clocks, and a judge that knows only what crews were told and the true time.
 
@@ -45,5 +57,5 @@ They do not notice if touched documents are deleted too, so that rule has a stor
 - In 2 histories of 120, one round of calls met a clock that was ten minutes fast, and then others that had leapt by years. Most answers were then fast, and the least of those by under an hour, so it was believed. That is the stated limit (W34), and the histories now keep the two faults apart. To close it, the count would have to survive every member's restart.
 - The judge once read a member's clock after its records, and took a permit that had just arrived for one that had gone.
 
-**What it costs otherwise.** With nothing declared, a patch takes a few atomic loads, and a member one more in each round. Under a prefix that has a cutoff, an addition to a large set reads the whole document, as it does under a schema.
+**What it costs otherwise.** With nothing declared, a patch takes a few atomic loads, which we have not timed, and a member one more in each round. Under a prefix that has a cutoff, an addition to a large set reads the whole document, as it does under a schema.
 Each name that has ever been declared leaves one record of about 150 bytes.

@@ -1,61 +1,110 @@
-"""Measures what an expiry costs each of three members: bench.py DEPOT CORE,CORE,CORE steady|plain|backlog SECONDS WINDOWS"""
-import http.client, json, os, random, subprocess, sys, tempfile, time
-from datetime import UTC, datetime
+"""Measures what an expiry costs each of three members.
 
-depot, cores, mode, seconds = sys.argv[1], sys.argv[2].split(","), sys.argv[3], int(sys.argv[4])
-windows = int(sys.argv[5])
-names, RATE, BATCH = ["york", "leeds", "hull"], 5000, 100
-folder = tempfile.TemporaryDirectory(); os.chdir(folder.name)
-open("m.txt", "w").write("".join(f"{n} 127.0.0.1:{23401 + 2 * i}\n" for i, n in enumerate(names)))
-subprocess.run([depot, "cluster", "init", "c", "--members", "m.txt"], check=True, capture_output=True)
-members = [subprocess.Popen(["taskset", "-c", cores[i], depot, "serve", "--dir", f"c/{n}", "--listen", f"127.0.0.1:{23400 + 2 * i}"],
-                            stderr=subprocess.DEVNULL) for i, n in enumerate(names)]
-os.sched_setaffinity(0, {int(cores[2])})
-headers = {"Authorization": "Bearer " + open("c/admin/token").read().strip()}
+expiry-cost.py DEPOT CORE,CORE,CORE steady|plain|backlog SECONDS WINDOWS
 
-def call(method, path, body=None, member=0):
-    conn = http.client.HTTPConnection("127.0.0.1", 23400 + 2 * member)
-    conn.request(method, path, body and json.dumps(body), headers)
-    answer = conn.getresponse(); text = answer.read()
-    assert answer.status < 300, text
-    return json.loads(text)
+york sweeps, hull takes the readings and shares its core with this program, and leeds only receives.
+"""
 
-def cpu():
-    return [sum(map(int, open(f"/proc/{m.pid}/stat").read().split()[13:15])) / 100 for m in members]
+from __future__ import annotations
 
-written = 0
-def write(at):
-    global written
-    ops = [{"op": "patch", "key": f"reading/{random.randrange(20000):05}/{written + i:09}",
-            "patch": {"at": at, "axle": i % 4, "celsius": random.randrange(200, 900) / 10, "site": f"d{random.randrange(600)}"}} for i in range(BATCH)]
-    call("POST", "/v1/batch", {"ops": ops}, member=2); written += BATCH
+import http.client
+import json
+import os
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from datetime import datetime, timezone
+from pathlib import Path
+from typing import Any
 
-def feed(duration):
-    began = time.monotonic()
-    for n in range(duration * RATE // BATCH):
-        time.sleep(max(0, began + n * BATCH / RATE - time.monotonic()))
-        write(datetime.now(UTC).isoformat())
+NAMES, RATE, BATCH, PORT = ["york", "leeds", "hull"], 5000, 100, 23400
 
-def declare(): call("PUT", "/v1/expiries/r", {"prefix": "reading/", "field": "/at", "grace": "30s", "by": ["york"]})
-def deleted(): return call("GET", "/v1/status")["overdue_deleted"]
-try:
-    time.sleep(4)
+
+class Cluster:
+    def __init__(self, depot: str, cores: list[str]) -> None:
+        Path("m.txt").write_text("".join(f"{name} 127.0.0.1:{PORT + 1 + 2 * i}\n" for i, name in enumerate(NAMES)))
+        subprocess.run([depot, "cluster", "init", "c", "--members", "m.txt"], check=True, capture_output=True)
+        self.headers = {"Authorization": "Bearer " + Path("c/admin/token").read_text().strip()}
+        self.written = 0
+        self.members = []
+        for i, name in enumerate(NAMES):
+            serve = [depot, "serve", "--dir", f"c/{name}", "--listen", f"127.0.0.1:{PORT + 2 * i}"]
+            self.members.append(subprocess.Popen(["taskset", "-c", cores[i], *serve], stderr=subprocess.DEVNULL))
+
+    def call(self, method: str, path: str, body: object = None, member: int = 0) -> Any:
+        conn = http.client.HTTPConnection("127.0.0.1", PORT + 2 * member)
+        conn.request(method, path, json.dumps(body) if body else None, self.headers)
+        answer = conn.getresponse()
+        text = answer.read()
+        assert answer.status < 300, text
+        return json.loads(text)
+
+    def cpu_seconds(self) -> list[float]:
+        return [sum(map(int, Path(f"/proc/{m.pid}/stat").read_text().split()[13:15])) / 100 for m in self.members]
+
+    def write(self, at: str) -> None:
+        ops = []
+        for i in range(BATCH):
+            celsius, site = random.randrange(200, 900) / 10, f"d{random.randrange(600)}"
+            key = f"reading/{random.randrange(20000):05}/{self.written + i:09}"
+            reading = {"at": at, "axle": i % 4, "celsius": celsius, "site": site}
+            ops.append({"op": "patch", "key": key, "patch": reading})
+        self.call("POST", "/v1/batch", {"ops": ops}, member=2)
+        self.written += BATCH
+
+    def feed(self, seconds: int) -> None:
+        began = time.monotonic()
+        for n in range(seconds * RATE // BATCH):
+            time.sleep(max(0, began + n * BATCH / RATE - time.monotonic()))
+            self.write(datetime.now(timezone.utc).isoformat())
+
+    def declare(self) -> None:
+        self.call("PUT", "/v1/expiries/r", {"prefix": "reading/", "field": "/at", "grace": "30s", "by": ["york"]})
+
+    def deleted(self) -> int:
+        return int(self.call("GET", "/v1/status")["overdue_deleted"])
+
+
+def measure(c: Cluster, mode: str, seconds: int) -> None:
+    before, began, gone = c.cpu_seconds(), time.monotonic(), c.deleted()
     if mode == "backlog":
-        for _ in range(seconds * RATE // BATCH): write("2020-01-01T00:00:00Z")
-        time.sleep(15)
+        c.declare()
+        while c.deleted() < c.written * 0.98:
+            time.sleep(1)
+        print(f"98% of {c.written} deleted after {time.monotonic() - began:.0f} s")
+        time.sleep(20)  # for the trimming and the compaction
     else:
-        if mode == "steady": declare()
-        feed(70)
-    for _ in range(windows):
-        before, began, gone = cpu(), time.monotonic(), deleted()
+        c.feed(seconds)
+    took, gone, after = time.monotonic() - began, c.deleted() - gone, c.cpu_seconds()
+    shares = [f"{name} {100 * (after[i] - before[i]) / took:.1f}%" for i, name in enumerate(NAMES)]
+    print(mode, f"{took:.0f} s, {gone} deleted, {c.written - c.deleted()} left;", *shares, flush=True)
+
+
+def main(depot: str, cores: list[str], mode: str, seconds: int, windows: int) -> None:
+    c = Cluster(depot, cores)
+    try:
+        os.sched_setaffinity(0, {int(cores[2])})
+        time.sleep(4)
         if mode == "backlog":
-            declare()
-            while deleted() < written * 0.98: time.sleep(1)
-            print(f"98% of {written} deleted after {time.monotonic() - began:.0f} s"); time.sleep(20)
+            for _ in range(seconds * RATE // BATCH):
+                c.write("2020-01-01T00:00:00Z")
+            time.sleep(15)
         else:
-            feed(seconds)
-        took, gone = time.monotonic() - began, deleted() - gone
-        print(mode, f"{took:.0f} s, {gone} deleted, {written - deleted()} left;",
-              *(f"{n} {100 * (b - a) / took:.1f}%" + (f" ({1e6 * (b - a) / gone:.1f} us a delete)" if mode == "backlog" else "") for n, a, b in zip(names, before, cpu())), flush=True)
-finally:
-    for m in members: m.terminate(); m.wait()
+            if mode == "steady":
+                c.declare()
+            c.feed(70)
+        for _ in range(windows):
+            measure(c, mode, seconds)
+    finally:
+        for member in c.members:
+            member.terminate()
+            member.wait()
+
+
+if __name__ == "__main__":
+    program = os.path.abspath(sys.argv[1])
+    with tempfile.TemporaryDirectory() as folder:
+        os.chdir(folder)
+        main(program, sys.argv[2].split(","), sys.argv[3], int(sys.argv[4]), int(sys.argv[5]))
