@@ -25,7 +25,9 @@ import (
 )
 
 // edgeFixtures have none of a member's claims. The test below holds them to the old program's export instead.
-var edgeFixtures = []string{"2.0-edge-stopped", "2.0-edge-killed", "3.0-edge-stopped", "3.0-edge-killed"}
+var edgeFixtures = []string{
+	"2.0-edge-stopped", "2.0-edge-killed", "3.0-edge-stopped", "3.0-edge-killed", "4.0-edge-stopped", "4.0-edge-killed",
+}
 
 func TestAnEdgesFolderOfRelease2OpensWholeAndEachWriteArrivesOnce(t *testing.T) {
 	for _, name := range edgeFixtures {

@@ -41,6 +41,8 @@ var claims = map[string][]feature{
 	"2.0-killed":          {madeBy("2.0.0", 3), killed, diverged, hasDocuments, hasDictionary},
 	"3.0-stopped":         {madeBy("3.0.0", 3), stopped, atOneClock, hasDocuments, hasDictionary},
 	"3.0-killed":          {madeBy("3.0.0", 3), killed, diverged, hasDocuments, hasDictionary},
+	"4.0-stopped":         {madeBy("4.0.0", 4), stopped, atOneClock, hasDocuments, hasDictionary},
+	"4.0-killed":          {madeBy("4.0.0", 4), killed, diverged, hasDocuments, hasDictionary},
 }
 
 func TestEveryFixtureUnpacksAndHasWhatItClaims(t *testing.T) {

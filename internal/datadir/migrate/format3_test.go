@@ -75,7 +75,7 @@ func opensWithItsDeclarations(t *testing.T, members []*member) {
 }
 
 func TestTheRetryKeysAndSessionsOfFormat3StillHold(t *testing.T) {
-	for _, name := range []string{"2.0-stopped", "2.0-killed", "3.0-stopped", "3.0-killed"} {
+	for _, name := range []string{"2.0-stopped", "2.0-killed", "3.0-stopped", "3.0-killed", "4.0-stopped", "4.0-killed"} {
 		f, members := unpack(t, name)
 		for i, m := range members {
 			m.start()

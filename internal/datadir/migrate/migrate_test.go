@@ -25,7 +25,7 @@ import (
 var whole = []string{
 	"1.0-stopped", "1.0-killed", "1.0-fold", "1.1-format-1", "1.1-finalized",
 	"1.1-stopped", "1.1-killed", "1.1-copy", "1.1-rename",
-	"2.0-stopped", "2.0-killed", "3.0-stopped", "3.0-killed",
+	"2.0-stopped", "2.0-killed", "3.0-stopped", "3.0-killed", "4.0-stopped", "4.0-killed",
 }
 
 func eachWhole(t *testing.T, test func(t *testing.T, name string)) {

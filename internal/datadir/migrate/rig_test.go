@@ -74,14 +74,19 @@ func membersOf(t *testing.T, f *fixture.Fixture) (members []*member) {
 	return members
 }
 
-// load copies a data folder to the member's disk, and makes it pass for the original.
-func (m *member) load(from string) {
+// copyIn copies a folder to the member's disk.
+func (m *member) copyIn(from, to string) {
 	must(m.t, fs.WalkDir(os.DirFS(from), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
-			return errors.Join(err, disk.MakeDir(m.disk, filepath.Join(dataDir, path)))
+			return errors.Join(err, disk.MakeDir(m.disk, filepath.Join(to, path)))
 		}
-		return disk.WriteFile(m.disk, filepath.Join(dataDir, path), read(m.t, filepath.Join(from, path)))
+		return disk.WriteFile(m.disk, filepath.Join(to, path), read(m.t, filepath.Join(from, path)))
 	}))
+}
+
+// load copies a data folder to the member's disk, and makes it pass for the original.
+func (m *member) load(from string) {
+	m.copyIn(from, dataDir)
 	m.changeState(func(state map[string]json.RawMessage) {
 		var marker nodestate.Marker
 		if json.Unmarshal(state["marker"], &marker) == nil {
