@@ -39,6 +39,9 @@ type recordCmd struct {
 	// Bulk reaches the code that only a busy member runs, such as reading on a beat. It is off since it takes six cores at 24,000. Turn it on
 	// after a change to links, the log or compaction. See journal/check-of-the-speed-work.md.
 	Bulk int `help:"Edits a second in batches, on top of --rate. Each member then has one processor."`
+	// Expiry checks D82 and D83. It is off since each survey then waits some seconds for a sweep. Turn it on after a
+	// change to package overdue, and before a release. See journal/check-of-release-4.md.
+	Expiry bool `help:"Every member also makes and extends documents that an expiry deletes. Not with --from."`
 	// Keep leaves the evidence to look at. It is off since that takes disk. Turn it on to study a run that passes. The gain was not measured, and
 	// there is no journal entry.
 	Keep bool `help:"Keep the record and the members' folders even if the run passes."`
@@ -79,6 +82,8 @@ func (c recordCmd) Run(ctx context.Context, out io.Writer) error {
 		return fmt.Errorf("--from needs at least %d members and %d edges", fault.UpgradeMembers, fault.UpgradeEdges)
 	case c.From != "" && slices.ContainsFunc([]string{"expire", "resync", "join", "remove"}, faults.Has):
 		return errors.New("--from follows a script, which has no place for the faults expire, resync, join and remove")
+	case c.From != "" && c.Expiry:
+		return errors.New("--expiry needs level 4, so it cannot go with --from")
 	case c.Work != "":
 		return c.record(faults, out)
 	default:
@@ -114,7 +119,7 @@ func (c recordCmd) record(faults fault.Set, out io.Writer) (err error) {
 	run := recorder.Options{
 		Binary: c.Binary, From: c.From, Work: c.Work, Out: c.Out, Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e9)), Faults: faults, Keep: c.Keep,
 		Duration: c.Duration, Phase: c.Phase, Members: c.Members, Uncallable: c.Uncallable, Edges: c.Edges,
-		Archives: c.Archives, Files: c.Files,
+		Archives: c.Archives, Files: c.Files, Expiry: c.Expiry,
 		Hands: c.Hands, Rate: c.Rate, Bulk: c.Bulk, Progress: io.Discard,
 	}
 	if c.Verbose {

@@ -93,6 +93,9 @@ func (r *run) phase(inflict func()) {
 	if r.undos != nil {
 		unrecorded.Go(func() { r.undos.work(healed.Load) })
 	}
+	if r.permits != nil {
+		unrecorded.Go(func() { r.permits.work(healed.Load) })
+	}
 	if r.bulk != nil {
 		unrecorded.Go(func() { r.runBulk(healed.Load) })
 	}

@@ -40,6 +40,7 @@ type Options struct {
 	Bulk       int  // edits a second on top of those, which are not recorded
 	Hands      int  // faults that may be under way at once
 	Files      bool // the members also save files
+	Expiry     bool // and documents that an expiry deletes
 	Faults     fault.Set
 	Keep       bool      // the members' folders are copied to Out
 	Progress   io.Writer // is told of each fault
@@ -64,9 +65,10 @@ type run struct {
 	pusher   *workload.Pusher
 	bulk     *workload.Bulk
 	files    *fileLoad
-	seals    *sealLoad // nil in an upgrade, since the release before makes no token that may seal
-	undos    *undoLoad // nil without archives
-	revoked  string    // a token that was revoked before the first survey
+	seals    *sealLoad   // nil in an upgrade, since the release before makes no token that may seal
+	undos    *undoLoad   // nil without archives
+	permits  *permitLoad // nil without Options.Expiry
+	revoked  string      // a token that was revoked before the first survey
 	archives archives
 	surveys  int
 	surveyed int    // how many entries the record had at the last of those
@@ -154,6 +156,9 @@ func begin(opt *Options, rng *rand.Rand) *run {
 	r.faults, r.files = fault.NewInjector(c, r.load, opt.Faults), &fileLoad{run: r}
 	if opt.From == "" {
 		r.seals = newSealLoad(r)
+	}
+	if opt.Expiry {
+		r.permits = &permitLoad{run: r}
 	}
 	if opt.Archives > 0 {
 		r.undos = newUndoLoad(r)

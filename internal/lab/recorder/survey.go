@@ -122,6 +122,9 @@ func (r *run) conclude(ph *fault.Phase, s *record.Entry, members []*rig.Member, 
 	if r.undos != nil {
 		r.undos.check(lost, archived)
 	}
+	if r.permits != nil {
+		r.permits.check(lost)
+	}
 	r.files.check(lost)
 }
 

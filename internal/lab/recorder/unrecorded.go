@@ -10,7 +10,7 @@ import (
 	"depotledger.example/depot/internal/lab/recorder/workload"
 )
 
-// This file has what the loads of files, seals and undo share. Their calls are not recorded. Each judges its own keys
+// This file has what the loads of files, seals, undo and permits share. Their calls are not recorded. Each judges its own keys
 // at a survey, and records only counts and broken promises.
 
 // count adds one to a figure of the report.
@@ -37,12 +37,15 @@ const (
 	fileStream = iota
 	sealStream
 	undoStream
+	permitStream
 )
 
 // losses are what has been destroyed between two surveys.
 type losses struct {
 	// records has the members that have lost some records, and disks those that have lost their files too.
 	records, disks []string
+	// expired has the members that another has listed as expired.
+	expired []string
 	// possible says that damage may have left some records with no good copy.
 	possible bool
 	// givenUp has the keys that the whole cluster has lost.
@@ -55,6 +58,8 @@ func (r *run) lossesIn(entries []*record.Entry, possible bool) losses {
 	for _, e := range entries {
 		named := func(m *rig.Member) bool { return m.Name == e.Member }
 		switch {
+		case e.What == record.ListedAsExpired:
+			lost.expired = append(lost.expired, e.Member)
 		case e.Kind == record.KindGiveUp:
 			lost.givenUp = append(lost.givenUp, e.Ranges...)
 		case e.Kind == record.KindDamage && e.What == "dictionary":

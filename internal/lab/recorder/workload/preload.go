@@ -13,12 +13,12 @@ import (
 // AboveBulk is below every key whose writes are recorded.
 const AboveBulk = "c"
 
-// SealPrefix and UndoPrefix begin the keys of two loads that judge their own records.
-const SealPrefix, UndoPrefix = "b/seal/", "b/undo/"
+// These begin the keys of the loads that judge their own records.
+const SealPrefix, UndoPrefix, PermitPrefix = "b/seal/", "b/undo/", "b/permit/"
 
 // JudgesItself reports whether a key is of one of those.
 func JudgesItself(key string) bool {
-	return strings.HasPrefix(key, SealPrefix) || strings.HasPrefix(key, UndoPrefix)
+	return strings.HasPrefix(key, SealPrefix) || strings.HasPrefix(key, UndoPrefix) || strings.HasPrefix(key, PermitPrefix)
 }
 
 // Preload writes bulk until there is a dictionary, and then some records that use it.
