@@ -236,8 +236,8 @@ func (l *fileLoad) check(lost losses) {
 			l.count("files lost with their disks")
 		case len(held) < fileCopies:
 			f.owed = false
-			l.c.Problem("D74 D76", "", "file-short", nil, fmt.Sprintf("%s, saved at %s, is held by %q after %d quiet rounds; %q held it before, and %q were destroyed",
-				f.key(), f.author.Name, held, fileRounds, f.holders, destroyed)+l.describe())
+			l.c.Problem("D74 D76", "", "file-short", nil, fmt.Sprintf("%s, of %d bytes, saved at %s, is held by %q after %d quiet rounds; %q held it before, and %q were destroyed",
+				f.key(), f.size, f.author.Name, held, fileRounds, f.holders, destroyed)+l.describe())
 		case !rig.Within(fileRounds*rig.Round, func() bool { last = l.read(at, f, 0); return last.Status == 200 || last.Status == 409 }):
 			f.owed = false
 			l.c.Problem("D74", "", "file-unread", at, fmt.Sprintf("%s is held by %q, and a read gets %d %s", f.key(), held, last.Status, last.Problem.Code))

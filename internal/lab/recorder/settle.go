@@ -49,7 +49,8 @@ func (r *run) describe() string {
 		if s := r.c.Status(m); s == nil {
 			fmt.Fprintf(&text, "\n      %s does not answer", m.Name)
 		} else {
-			fmt.Fprintf(&text, "\n      %s %s clock=%.6s edits=%d damaged=%d scrubbing=%v %v", m.Name, s.State, s.ClockDigest, s.Edits, s.Damage.Ranges, s.Scrub.Running, s.Conditions)
+			fmt.Fprintf(&text, "\n      %s %s clock=%.6s edits=%d damaged=%d scrubbing=%v unsent_files=%d files_short=%d %v",
+				m.Name, s.State, s.ClockDigest, s.Edits, s.Damage.Ranges, s.Scrub.Running, s.UnsentFiles, s.FilesShort, s.Conditions)
 		}
 	}
 	return text.String()

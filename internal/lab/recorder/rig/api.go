@@ -78,6 +78,8 @@ type Status struct {
 	ClockDigest  string                `json:"clock_digest"`
 	Rounds       int                   `json:"gossip_rounds"`
 	Received     int                   `json:"peer_bytes_received"`
+	UnsentFiles  int                   `json:"unsent_files"`
+	FilesShort   int                   `json:"files_short"`
 	Edits        int                   `json:"edits_total"`
 	Written      int                   `json:"edits_written"`
 	Unsent       int                   `json:"unsent_edits"`
