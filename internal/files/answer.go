@@ -18,7 +18,7 @@ import (
 
 // answer serves another site's call until that hangs up.
 func (s *Site) answer(ctx context.Context, conn peercall.Conn) error {
-	return s.answerOn(ctx, conn, s.sessions.lineTo(conn.Peer()))
+	return s.answerOn(ctx, conn, s.sessions.lineOf(conn))
 }
 
 func (s *Site) answerOn(ctx context.Context, conn peercall.Conn, line *pacer.Line) error {

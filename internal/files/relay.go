@@ -62,7 +62,7 @@ func (r *Relay) Close() {
 func (r *Relay) Serve(edge peercall.Conn, rights EdgeRights) {
 	s, edge := r.site, guardedConn{edge, rights}
 	if r.onward == nil {
-		_ = s.answerOn(r.ctx, edge, s.sessions.lineToEdge(s.Self, r.edge)) // the edge tries again
+		_ = s.answerOn(r.ctx, edge, s.sessions.lineBy(route{via: s.Self, edge: r.edge})) // the edge tries again
 		return
 	}
 	var back sync.WaitGroup
@@ -90,7 +90,7 @@ func (s *Site) answerRelayed(ctx context.Context, conn peercall.Conn) error {
 	if err != nil {
 		return err
 	}
-	return s.answerOn(ctx, relayedConn{conn}, s.sessions.lineToEdge(conn.Peer(), string(name)))
+	return s.answerOn(ctx, relayedConn{conn}, s.sessions.lineBy(route{via: conn.Peer(), edge: string(name)}))
 }
 
 // A relayedConn has an edge at its other end, which must not be taken for its parent.

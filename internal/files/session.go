@@ -150,7 +150,7 @@ type sessions struct {
 
 	mu      sync.Mutex
 	peers   map[causal.MemberID]*peer
-	edges   map[edgeRoute]*pacer.Line
+	relayed map[route]*pacer.Line
 	closed  bool
 	readers sync.WaitGroup
 }
@@ -184,23 +184,30 @@ func (p *sessions) lineTo(member causal.MemberID) *pacer.Line {
 	return &p.of(member).line
 }
 
-// An edgeRoute is the way to an edge, whose round trip is neither its parent's nor another edge's.
-type edgeRoute struct {
-	parent causal.MemberID
-	edge   string
+// A route is the way through one member to another, or to an edge. Each has a round trip of its own.
+// On a line that was measured by a shorter way, the difference would pass for a queue.
+type route struct {
+	via, member causal.MemberID
+	edge        string
 }
 
-func (p *sessions) lineToEdge(parent causal.MemberID, edge string) *pacer.Line {
+func (p *sessions) lineOf(conn peercall.Conn) *pacer.Line {
+	if conn.Via() == conn.Peer() {
+		return p.lineTo(conn.Peer())
+	}
+	return p.lineBy(route{via: conn.Via(), member: conn.Peer()})
+}
+
+func (p *sessions) lineBy(r route) *pacer.Line {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	route := edgeRoute{parent, edge}
-	if p.edges == nil {
-		p.edges = map[edgeRoute]*pacer.Line{}
+	if p.relayed == nil {
+		p.relayed = map[route]*pacer.Line{}
 	}
-	if p.edges[route] == nil {
-		p.edges[route] = &pacer.Line{Uplink: &p.uplink}
+	if p.relayed[r] == nil {
+		p.relayed[r] = &pacer.Line{Uplink: &p.uplink}
 	}
-	return p.edges[route]
+	return p.relayed[r]
 }
 
 // forget has each member called and measured afresh. The idle calls end when their time is up.
@@ -242,7 +249,7 @@ func (p *sessions) open(ctx context.Context, to causal.MemberID) (c *session, do
 	}
 	fresh := c == nil
 	if fresh {
-		c = newSession(p.site.ctx, p.lineTo(to))
+		c = newSession(p.site.ctx, nil) // whose line depends on the way that the call takes
 	}
 	detach := context.AfterFunc(ctx, c.hangUp)
 	if fresh {
@@ -256,7 +263,9 @@ func (p *sessions) open(ctx context.Context, to causal.MemberID) (c *session, do
 }
 
 func (p *sessions) dial(c *session, to causal.MemberID) (err error) {
-	c.conn, err = p.site.Network.Call(c.ctx, to, service)
+	if c.conn, err = p.site.Network.Call(c.ctx, to, service); err == nil {
+		c.line = p.lineOf(c.conn)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch {

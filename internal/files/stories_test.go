@@ -615,6 +615,21 @@ func TestFilesPassBetweenMembersThatCannotCallEachOther(t *testing.T) {
 	})
 }
 
+// A relayed call's round trip is longer than the direct one that was measured, and must not be taken for a queue.
+func TestAFileDoesNotCrawlOnceItsCallIsRelayed(t *testing.T) {
+	inYard(t, func(y yard) {
+		y.Must(declare(y.a.Node(), 1, y.a))
+		y.Converge()
+		for _, pair := range [][2]*sim.Member{{y.c, y.a}, {y.c, y.b}, {y.c, y.d}, {y.a, y.b}, {y.a, y.d}} {
+			y.Net.Shape(pair[0], pair[1], 20*time.Millisecond, piece)
+		}
+		y.await(y.save(y.c, "wagon/7/axle.jpg", piece), shelf.Kept, 20, y.a)
+		y.Net.Cut(y.c, y.a)
+		y.Rounds(15)
+		y.await(y.save(y.c, "wagon/8/axle.jpg", 2*piece), shelf.Kept, 90, y.a)
+	})
+}
+
 func TestCopiesCountTheDisksThatHoldTheBytes(t *testing.T) {
 	inYard(t, func(y yard) {
 		copies := func(m *sim.Member, wanted int) int {

@@ -27,6 +27,8 @@ type Handler func(ctx context.Context, conn Conn) error
 type Conn interface {
 	// Peer returns the member at the other end.
 	Peer() causal.MemberID
+	// Via returns the nearest member that relays the call, or else Peer.
+	Via() causal.MemberID
 	// Send keeps nothing of the message, and waits while the line is full. It may fail once the other end has
 	// received nothing for a minute.
 	Send(message []byte) error

@@ -152,6 +152,7 @@ type serviceConn struct {
 }
 
 func (c *serviceConn) Peer() causal.MemberID     { return c.peer }
+func (c *serviceConn) Via() causal.MemberID      { return c.conn.Peer }
 func (c *serviceConn) Send(message []byte) error { return c.conn.Send(wire.KindPart, message) }
 func (c *serviceConn) Reuse(message []byte)      { c.conn.Reuse(message) }
 func (c *serviceConn) Close()                    { c.close() }

@@ -85,6 +85,9 @@ func (c *Conn) beat() {
 // Peer returns the member that the edge has called.
 func (c *Conn) Peer() causal.MemberID { return c.peer }
 
+// Via returns Peer, since a site measures its lines afresh whenever its tunnels go another way.
+func (c *Conn) Via() causal.MemberID { return c.peer }
+
 // Send waits while the line is full.
 func (c *Conn) Send(message []byte) error {
 	c.sending.Lock()

@@ -114,6 +114,7 @@ type conn struct {
 }
 
 func (c conn) Peer() causal.MemberID { return c.peer }
+func (c conn) Via() causal.MemberID  { return c.peer }
 func (c conn) Close()                { c.end() }
 func (c conn) Send(m []byte) error   { return c.send(message{bytes: bytes.Clone(m)}) }
 
