@@ -363,6 +363,7 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Check queries and edges from outside](check-of-queries-and-edges.md) | 2027-01-08 | In force |
 | [Check the speed work from outside](check-of-the-speed-work.md) | 2027-01-08 | In force |
 | [Check release 2.0 from outside](check-of-release-2-0.md) | 2027-01-08 | In force, as a record of that release |
+| [Check release 4.0 from outside](check-of-release-4.md) | 2027-01-10 | In force, as a record of that check |
 | [Check the first part of release 4.0 from outside](check-of-the-first-part-of-4-0.md) | 2027-01-10 | In force, as a record of that check |
 | [Check release 2.0 again, after its last fixes](last-check-of-release-2-0.md) | 2027-01-09 | In force, as a record of that release |
 | [Check that the new core's tests are as strict as the old](audit-of-the-tests.md) | 2027-01-08 | In force |
