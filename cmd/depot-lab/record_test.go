@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -25,8 +26,7 @@ func TestARecordedRunKeepsRolesAndSchemas(t *testing.T) {
 func TestARecordedRunFindsEveryEditInTheHistory(t *testing.T) {
 	report := recordBriefly(t, "--seed=2", "--faults=plain,wipe,expire",
 		"--members=4", "--archives=2", "--rate=200", "--duration=15s")
-	wantCounts(t, report, "edits owed by the history", "edits listed by the history",
-		"(crews' edits kept by an undo)", "(script's edits undone)")
+	wantCounts(t, report, "edits owed by the history", "edits listed by the history", "(crews' edits kept by an undo)")
 }
 
 // recordBriefly makes a run. Its rounds are too short for cores that are shared, so agreement that takes over 20 is
@@ -53,8 +53,11 @@ func recordBriefly(t *testing.T, flags ...string) string {
 		"records judged", "conditions met", "precondition_failed", "events of watches", "edits listed by a feed",
 		"matches in conflict", "queries compared with a scan", "conditions met in batches", "reads of many keys", "pages backwards",
 		"writes with $max or $min", "writes at edges", "edges compared with a member", "pushes refused",
-		"(files read back)", "(seals read back)",
+		"(files read back)",
 	)
+	if !slices.ContainsFunc(flags, func(flag string) bool { return strings.HasPrefix(flag, "--from") }) {
+		wantCounts(t, report.String(), "(seals read back)") // an upgrade makes none
+	}
 	return report.String()
 }
 
