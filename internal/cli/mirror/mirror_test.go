@@ -179,6 +179,14 @@ func otherTablesAreLeftAlone(s *stage) {
 	other := newStage(s.t, s.postgres, s.opts.Table)
 	other.refused("not of the cluster")
 	s.wantRows(`a {"n": 1}`)
+
+	// The state that is left behind is no claim to a later table of that name.
+	s.opts.Prefix, s.opts.Rescan = "", true
+	s.query("alter table {rows} rename to former_mirror_rows")
+	s.query("create table {rows} (like former_mirror_rows including all)")
+	s.query("insert into {rows} (key) values ('theirs')")
+	s.refused("made the present table")
+	s.wantRows("theirs")
 }
 
 func aRescanMendsAChangedTable(s *stage) {

@@ -79,8 +79,9 @@ const (
 	createRows = `create table {rows} (
 		key text collate "C" primary key, doc jsonb, conflicts jsonb, raw text, partial boolean not null default false
 	) with (fillfactor = 80)` // so that an edited row mostly stays in its page
+	// The column "made" is the table of rows. A regclass tells that from a later one of its name, and outlasts a dump.
 	createState = `create table {state} (
-		as_of timestamptz, scanned text, member text not null default '', prefix text not null, cluster text not null,
+		as_of timestamptz, scanned text, made regclass, member text not null default '', prefix text not null, cluster text not null,
 		position text not null default '', session text not null default '', writer text not null default '', step bigint not null default 0)`
 	// The update waits for the last save of a mirror that has just been killed, which a plain read would miss.
 	takeState = `update {state} set step = step + 1, writer = $1, cluster = coalesce(nullif(cluster, ''), $3)
@@ -120,6 +121,10 @@ func (t *table) create(ctx context.Context, tx pgx.Tx, c claim) error {
 		return err
 	} else if hasRows && !hasState {
 		return lasting{fmt.Errorf("there is a table %s already, and no %s to show that it is a mirror: drop it, or give another --table", t.rows, t.state)}
+	} else if hasRows {
+		if err := t.checkNotReplaced(ctx, tx); err != nil {
+			return err
+		}
 	}
 	var statements pgx.Batch
 	if !hasState {
@@ -130,9 +135,19 @@ func (t *table) create(ctx context.Context, tx pgx.Tx, c claim) error {
 	statements.Queue(t.sql("insert into {state} (prefix, cluster, writer) select $1, $2, $3 where not exists (select from {state})"), c.prefix, c.cluster, c.writer)
 	if !hasRows {
 		statements.Queue(t.sql(createRows))
-		statements.Queue(t.sql("update {state} set position = '', as_of = null"))
+		statements.Queue(t.sql("update {state} set position = '', as_of = null, made = to_regclass($1)"), t.rows)
 	}
 	return tx.SendBatch(ctx, &statements).Close()
+}
+
+// checkNotReplaced refuses a table that has taken the name of the mirror's own: somebody else's, or an old copy.
+func (t *table) checkNotReplaced(ctx context.Context, tx pgx.Tx) error {
+	var isOwn bool
+	err := tx.QueryRow(ctx, t.sql("select exists (select from {state} where made = to_regclass($1))"), t.rows).Scan(&isOwn)
+	if err == nil && !isOwn {
+		return lasting{fmt.Errorf("%s does not show that a mirror made the present table %s: drop that, or give another --table", t.state, t.rows)}
+	}
+	return err
 }
 
 // savePage is one statement, so a mirror that is paused or cut off holds no lock. It changes no row unless the step is as expected.
