@@ -19,10 +19,12 @@ const (
 	nameBytesMax = 63 - len(stateSuffix)
 )
 
-// CheckName passes a name for a table. It is used as it is, with its capitals, dots and quotes.
+// CheckName passes a name for a table. It is used as it is, with its capitals and quotes.
 func CheckName(name string) error {
 	if name == "" || len(name) > nameBytesMax || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("a table's name must be 1 to %d bytes of UTF-8, with no control characters", nameBytesMax)
+	} else if strings.Contains(name, ".") { // which would name no schema, though it seems to
+		return errors.New("a table's name must have no dot: to choose its schema, put search_path=NAME in the query of the database's URL")
 	}
 	return nil
 }
