@@ -14,8 +14,17 @@ import (
 // Begins reports whether a file's text, after any byte-order mark, starts as a sheet of documents does.
 // It needs BeginsBytes of that, unless the file is shorter.
 func Begins(text []byte) bool {
+	return followsKeyHeading(text, ",/", "\n", "\r\n")
+}
+
+// HasOtherDelimiter is like Begins, for a sheet that a spreadsheet has saved again with semicolons or tabs.
+func HasOtherDelimiter(text []byte) bool {
+	return followsKeyHeading(text, ";/", "\t/")
+}
+
+func followsKeyHeading(text []byte, choices ...string) bool {
 	rest, isKey := strings.CutPrefix(strings.ReplaceAll(string(text), `"`, ""), keyHeading)
-	return isKey && (strings.HasPrefix(rest, ",/") || strings.HasPrefix(rest, "\n") || strings.HasPrefix(rest, "\r\n"))
+	return isKey && slices.ContainsFunc(choices, func(next string) bool { return strings.HasPrefix(rest, next) })
 }
 
 // BeginsBytes is the most that Begins looks at: a program may save each heading in quotes, and one may be JSON.

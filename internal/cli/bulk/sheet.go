@@ -137,6 +137,10 @@ func spooledRows(spool *os.File) iter.Seq2[sheet.Document, error] {
 // ErrSheetHasKeys refuses a template that would make fields of a sheet's paths, and keep its apostrophes.
 var ErrSheetHasKeys = errors.New("this CSV is one that depot wrote, and has its own keys and types: leave out --key")
 
+// ErrSheetDelimiter refuses a sheet whose numbers may have decimal commas, which would come back as text.
+var ErrSheetDelimiter = errors.New("this CSV is one that depot wrote, saved again with semicolons or tabs: " +
+	"save it with commas between cells and points in numbers, and import it without --key")
+
 // sheetRecords yields the lines that a JSON export would have for the documents of a sheet.
 func sheetRecords(text io.Reader) iter.Seq2[datafile.Record, error] {
 	return func(yield func(datafile.Record, error) bool) {

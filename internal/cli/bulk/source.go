@@ -101,6 +101,8 @@ func (s *source) records(file io.Reader) (iter.Seq2[datafile.Record, error], err
 		return nil, err
 	}
 	switch start, _ := text.Peek(sheet.BeginsBytes); { // whatever reads the file meets any error again
+	case sheet.HasOtherDelimiter(start):
+		return nil, ErrSheetDelimiter
 	case s.opts.Key == nil && sheet.Begins(start):
 		return sheetRecords(text), nil
 	case sheet.Begins(start) && !bytes.ContainsAny(start[:min(len(start), len(`"key"`)+1)], "\r\n"): // a lone column "key" may be any file's

@@ -142,7 +142,7 @@ func (c *ImportCmd) Run(ctx context.Context, t *terminal.Terminal, depot *client
 		stopped = "nothing was written. The trial stopped, as an import would"
 	}
 	switch {
-	case errors.Is(err, bulk.ErrNumbersInJSON), errors.Is(err, bulk.ErrSheetHasKeys):
+	case errors.Is(err, bulk.ErrNumbersInJSON), errors.Is(err, bulk.ErrSheetHasKeys), errors.Is(err, bulk.ErrSheetDelimiter):
 		return &exit.Failure{Err: err, Code: exit.Usage}
 	case errors.Is(err, bulk.ErrBehind) && !errors.Is(err, client.ErrOutcomeUnknown):
 		const try = "again once depot status shows that it has caught up; or --allow-behind, if no other depot has these records"
