@@ -22,7 +22,13 @@ var (
 	// innerFormula matches what would begin a formula if the file were split at semicolons or tabs, as is usual in
 	// some countries. A cell's quotes are then in the middle of another cell, and protect neither that nor a line break.
 	innerFormula = regexp.MustCompile(`[;\t\r\n][\s"]*[-=+@＝＋－＠]`)
+	// thousands matches a number as a spreadsheet saves it once its column has been formatted. No value has such a cell.
+	thousands = regexp.MustCompile(`^-?\d{1,3}(,\d{3})+(\.\d+)?$`)
 )
+
+func hasThousands(cell string) bool {
+	return strings.Contains(cell, ",") && thousands.MatchString(cell)
+}
 
 // isConverted reports whether a spreadsheet reads some text as a boolean or a date, though it begins with a letter.
 func isConverted(text string) bool {

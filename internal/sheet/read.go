@@ -101,6 +101,8 @@ func (r *Reader) Row(cells []string) (key string, patches [][]byte, _ error) {
 		switch {
 		case cell == partialMark:
 			return "", nil, errors.New("its document was too large to be read whole")
+		case hasThousands(cell):
+			return "", nil, fmt.Errorf("in the column %.100q, write %.100s without commas, or after an apostrophe if it is text", r.paths[i], cell)
 		case !conflicted && cell != "":
 			values[i] = valueOf(cell)
 		case !conflicted:

@@ -99,6 +99,8 @@ func TestRowsAreReadOrRefusedWithAReason(t *testing.T) {
 		"k|#CONFLICT [1,null]||": "no known total",
 		"k|#CONFLICT 1||":        "a JSON array must follow",
 		"k|#PARTIAL||":           "too large",
+		"k|-1,234.5||":           "without commas",
+		"k|'1,234||":             `k [{"size":{"mm":"1,234"}}]`,
 		"k|1":                    "this row has 2",
 		"\ufeffkey|/size/mm||":   "repeats the header",
 	} {
