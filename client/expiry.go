@@ -18,7 +18,7 @@ type Expiry struct {
 	Prefix string `json:"prefix"`
 	// Field is a JSON Pointer, such as "/expires", to a time of RFC 3339.
 	Field string `json:"field"`
-	// Grace is a time such as "12h". Empty means "7d".
+	// Grace is a time such as "12h". Empty means "7d", but an expiry that is put again keeps its own.
 	Grace string `json:"grace,omitempty"`
 	// By names the members that may do the deleting, of which the first in reach does. Empty means the one that is called.
 	By []string `json:"by,omitempty"`

@@ -43,6 +43,10 @@ func TestAnExpiryIsCheckedAndAnsweredAsDocumented(t *testing.T) {
 	if again.ID == first.ID {
 		t.Fatal("other terms have the same ID, and so the same cutoff")
 	}
+	d.must(json.Unmarshal(d.do("PUT", path, `{`+terms+`,"by":["a"]}`).is(200).body, &first))
+	if first.Grace != "8d" || first.ID != again.ID {
+		t.Fatalf("a declaration with no grace has changed %+v to %+v", again, first)
+	}
 	for _, prefix := range []string{"permit", "permit/", "permit/gold/"} {
 		d.do("PUT", expiriesPath+"/other", `{"prefix":"`+prefix+`","field":"/at"}`).refused(409, conflict)
 	}

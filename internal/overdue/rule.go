@@ -97,6 +97,9 @@ type Declaration struct {
 
 // Declare returns what to store under a name, given the declarations in force.
 func Declare(name string, t Terms, by []string, others *declared.Snapshot, members *roster.Roster, now time.Time) (Declaration, error) {
+	if present, found := others.Named(declared.Expiries, name); found {
+		t.Grace = cmp.Or(t.Grace, longestGrace(present)) // the default must not cut a long grace short
+	}
 	if err := cmp.Or(t.Complete(), checkSweepers(by, members)); err != nil {
 		return Declaration{}, err
 	}
@@ -117,6 +120,20 @@ func Declare(name string, t Terms, by []string, others *declared.Snapshot, membe
 		return d, fmt.Errorf("%w: a cluster may have at most %d", ErrClashes, RulesMax)
 	}
 	return d, nil
+}
+
+// longestGrace returns that of a declaration's concurrent versions, or nothing if none can be read.
+func longestGrace(e declared.Entry) (spelled string) {
+	longest := time.Duration(-1)
+	for _, value := range e.Values {
+		var t Terms
+		if json.Unmarshal(value, &t) != nil {
+			continue
+		} else if grace, known := t.grace(); known && grace > longest {
+			longest, spelled = grace, t.Grace
+		}
+	}
+	return spelled
 }
 
 func checkSweepers(by []string, members *roster.Roster) error {

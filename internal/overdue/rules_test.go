@@ -1,6 +1,7 @@
 package overdue
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
+	"depotledger.example/depot/internal/system/declared"
 )
 
 var noon = time.Date(2027, time.March, 1, 12, 0, 0, 0, time.UTC)
@@ -113,4 +115,14 @@ func TestARollNeedsEveryMembersEditsAndBeginsAgainIfOneLeavesUnheard(t *testing.
 	step(5, all, 4)
 	step(5, all[1:], 4) // one that has confirmed may leave
 	step(5, all[:3], 1, 2, 3)
+}
+
+func TestOfConcurrentGracesTheLongestIsKept(t *testing.T) {
+	var e declared.Entry
+	for _, value := range []string{`{"grace":"90h"}`, `{"grace":"365d"}`, `7`, `{"grace":"7d"}`} {
+		e.Values = append(e.Values, json.RawMessage(value))
+	}
+	if got := longestGrace(e); got != "365d" {
+		t.Errorf("it keeps %q", got)
+	}
 }

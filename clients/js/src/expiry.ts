@@ -10,7 +10,7 @@ export interface ExpiryTerms {
   prefix: string;
   /** A JSON Pointer, such as "/expires", to a time of RFC 3339. */
   field: string;
-  /** How long after that time a document stays, as in "12h". The default is "7d". */
+  /** How long after that time a document stays, as in "12h". The default is "7d", but an expiry that is put again keeps its own. */
   grace?: string;
 }
 

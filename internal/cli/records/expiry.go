@@ -47,7 +47,9 @@ func (c *expirySetCmd) Run(ctx context.Context, t *terminal.Terminal, depot *cli
 		return err
 	}
 	if i := slices.IndexFunc(all, func(e client.ExpiryStatus) bool { return e.Name == c.Name }); i >= 0 {
-		wanted.Grace = cmp.Or(c.Grace, all[i].Grace) // a default must not cut a long grace short
+		if !c.Apply { // a declaration keeps its grace by itself, and a count names none
+			wanted.Grace = cmp.Or(c.Grace, all[i].Grace)
+		}
 		if len(c.By) == 0 {
 			wanted.By = all[i].By
 		}

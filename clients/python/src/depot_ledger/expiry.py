@@ -30,9 +30,10 @@ class ExpiryCalls:
 
     _transport: Transport
 
-    def put_expiry(self, name: str, *, prefix: str, field: str, grace: str = "7d", by: list[str] | None = None) -> Json:
+    def put_expiry(self, name: str, *, prefix: str, field: str, grace: str = "", by: list[str] | None = None) -> Json:
         """Has the documents under a prefix deleted once the time in ``field``, a JSON Pointer, is over ``grace`` old.
 
+        With no ``grace`` it keeps the one that it has, or else takes "7d".
         It begins at once. The first of the members ``by`` that is in reach does the deleting: by default, this one.
         """
         body: Json = {"prefix": prefix, "field": field, "grace": grace}
