@@ -281,9 +281,9 @@ func TestSectorsThatFailAndRecoverAmongMendsAndStartsLoseNothing(t *testing.T) {
 			m := newMarginal(t, seed)
 			m.fill()
 			for range 40 {
-				m.mu.Lock() // a compaction may be under way
+				m.Tree.mu.Lock() // a compaction may be under way, and m.mu is the disk's lock
 				tables := m.current.partitionOf(key(0)).tables
-				m.mu.Unlock()
+				m.Tree.mu.Unlock()
 				switch m.random.IntN(8) {
 				case 0:
 					m.edit(300, 900)
