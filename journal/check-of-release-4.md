@@ -46,6 +46,20 @@ Both stories of files failed before their fixes. Neither is proved to be its run
 
 These found nothing: the recorder with the sidecar always in use, under power cuts and failing disks; expiry under seventeen kinds of fault; a CSV of 978 awkward documents, exported and imported; and a mirror through a state delta, a full resync, kills of all three sides, and a restore of every member. The packing of repeated values was only read.
 
+## The last runs
+
+Each had `--faults all --archives 2 --expiry`, five members, two edges and a fresh seed. One run draws only about half of the 46 kinds of fault. **Two of the four failed.** None found a lost write or a wrong answer, but a failed run ends without a survey of its last phase.
+
+| commit | seed | pieces of work a second | verdict |
+| --- | --- | --- | --- |
+| ee415057 | 197086408 | 200 | passed |
+| ee415057 | 391501326 | 200 | passed |
+| ee415057 | 159130100 | 400 | **failed B8 and B9** |
+| 03d942e7 | 530273146 | 300 | **failed B8 and B9** |
+
+- In the third, a member that said `log_unreadable` was asked to leave. It then neither drains nor takes a salvage, so 52 edits stayed in its log. Release 3.0 refuses that salvage too. The runbook now gives the way out, and a story follows it. The recorder's operator does not, so such a run will fail again.
+- In the fourth, an archive's three bases had 145 MB of a disk of 256 MB. Its folder was set aside, and the refill did not fit: it said `transfer_too_large`, and waited. An archive leaves room for saves, but not for its member's resync. That is not cured, and the guide now says so.
+
 ## The exceptions
 
 No W item has gained a B promise since release 3.0, but two are wider in one case each.

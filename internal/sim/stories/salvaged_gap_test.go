@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"depotledger.example/depot/internal/causal"
 	"depotledger.example/depot/internal/document"
 	"depotledger.example/depot/internal/sim"
 )
@@ -133,4 +134,33 @@ func TestASalvagePastALostBatchRemovesOnlyFieldsThatAreNamed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A leaving member takes no salvage, and does not drain while its log has writes that no replica shows.
+func TestALeavingMemberWhoseLogIsUnreadableLeavesOnceItsFolderIsSalvagedElsewhere(t *testing.T) {
+	t.Parallel()
+	sim.Run(t, sim.Config{Members: 3, Memory: unflushed}, func(c *sim.Cluster) {
+		leaver, b, other := abc(c)
+		settle(c)
+		isolate(c, leaver)
+		leaver.Put("lost", "pad ordered", causal.Context{})
+		fill(leaver, 0, 500)
+		leaver.Put(wagon, "stopped", causal.Context{})
+		leaver.PowerCut()
+		loseEntryWith(c, leaver, []byte("pad ordered"))
+		c.Heal()
+		leaver.Start()
+		c.Converge()
+		removed := remove(c, b, leaver, false)
+		for range longWait {
+			c.Rounds(1)
+			check(c, !removed() && has(leaver, "log_unreadable"), "it has left, or says %v", leaver.Status().Conditions)
+		}
+		folder := leaver.SetAside()
+		c.Await("the removal", 3*sim.ConvergeRounds, removed)
+		leaver.PowerCut()
+		b.Salvage(folder)
+		c.Converge(b, other)
+		other.Want(wagon, "stopped")
+	})
 }
