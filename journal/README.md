@@ -28,7 +28,7 @@ They go from the data model outwards. The rest of the journal refines these.
 | 17 | [A file's record goes to all, and its bytes to a few](files.md) | One photo in a record would take 1.8 GB of the depots' disks. |
 | 18 | [A release rolls in, and then an operator raises one level](rolling-upgrades.md) | Among 600 depots some depot is always away, so they cannot all cut over together. |
 | 19 | [Whole clusters are simulated under random faults](simulate-whole-clusters.md) | Rare interleavings show only there, and each bug is kept as a story. |
-| 20 | [Where the time goes among 600 members](where-the-time-goes-with-packed-links.md) | It shows what one machine cannot: slow hosts, and the disorder of 600 origins. |
+| 20 | [Where the time goes among 600 members](where-the-time-goes-in-4-0.md) | It shows what one machine cannot: slow hosts, and the disorder of 600 origins. |
 
 ## Reading and adding entries
 
@@ -424,6 +424,8 @@ To add an entry, name its file and its title for the decision. After the title p
 | [Where the time goes, with a cursor for each origin](where-the-time-goes-with-cursors.md) | 2027-01-10 | In force |
 | [Where the time goes, with packed links and live state deltas](where-the-time-goes-with-packed-links.md) | 2027-01-10 | In force |
 | [Where the time goes, with 40 million documents and three indexes](where-the-time-goes-at-40-million.md) | 2027-01-10 | In force |
+| [Where the time goes in release 4.0](where-the-time-goes-in-4-0.md) | 2027-01-10 | In force |
+| [Time release 4.0 against 3.0 and the first working version](release-4-in-turn.md) | 2027-01-10 | In force |
 | [Keep the figures of release 2.0 out of the guide](figures-of-release-2.md) | 2027-01-10 | In force |
 | [Run the main job, a rising load and a split from one fill](one-fill-for-a-run.md) | 2027-01-10 | In force |
 | [Measure one depot among stand-ins, in place of `rate` and `deep`](stand-ins.md) | 2027-01-05 | In force |

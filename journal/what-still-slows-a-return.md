@@ -3,7 +3,7 @@
 2027-01-10. In force.
 
 **The question.** Which of a return's targets are met, and what stands in the way of the others? The figures for 600 members are from before [the indexes took a state delta as edits](a-state-delta-as-edits.md), and before [the cures of that run](a-holder-reads-ahead.md).
-The others are one run each, on four cores of a machine that others were using.
+[The release's run](where-the-time-goes-in-4-0.md) has later ones. The others are one run each, on four cores of a machine that others were using.
 
 | the last member is current after | must | measured | at what size | verdict |
 | --- | --- | --- | --- | --- |
