@@ -59,7 +59,8 @@ func TestAFewRefusalsLeaveCallsTheirHalfBesideOtherWorkThatTakesNoTurns(t *testi
 
 // A slow machine only makes the looks rarer.
 func TestTheSocketsAreReadSeldomWhileCallsAreRefused(t *testing.T) {
-	const workers, slices = 8, 25
+	// Calls that are few enough to start at once leave the scheduler no round, and so no look.
+	const workers, slices = 4 * sparseBurst, 25
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var looks atomic.Int64
 	s, began := new(Scheduler), time.Now()
