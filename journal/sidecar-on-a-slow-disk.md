@@ -59,3 +59,10 @@ All were argued, and not built.
 
 `storage/wal/sidecar_test.go` cuts the power before every write, and again during the start that follows. Each time the log must open with no damage, and must give every acknowledged edit without its window.
 The schedules' slow disks reach the sidecar as they are. We also played the schedules with every disk taken for slow.
+
+## A fault that the race detector's timing found
+
+The test of power cuts failed in some runs under the race detector, which let the sidecar's sync finish before the window's. Two cuts in turn could then lose another member's edit from the log, which the start took for damage.
+The second cut came while a start rewrote the short segment, and left two files with one first position. The next start marked the wrong one as repairable, so nothing held the sidecar back. It now marks the one that it keeps, and `TestTheSidecarOutlastsARewriteThatAPowerCutInterrupts` fails without that.
+
+Our first guess was that a roll had retired the sidecar before the old file was removed. Closing that gap did not cure the test. The gap is real by reading, so it stays closed, but no test shows it.

@@ -242,8 +242,10 @@ func (m *sidecar) due(unusedFor time.Duration) bool {
 // KeepsRolled reports whether the sidecar may still have entries from before the last Roll. It does until the streams are repaired.
 func (l *Log) KeepsRolled() bool { return l.sidecar.overdue.Load() }
 
+// anyRepairable reports whether a start could find a file that lacks entries. A rewrite sets hasOldFile before its
+// segment stops being repairable, so that is read last.
 func (l *Log) anyRepairable() bool {
 	_, _, inWindow := l.window.firstRepairable()
 	_, _, inOwn := l.own.firstRepairable()
-	return inWindow || inOwn
+	return inWindow || inOwn || l.window.hasOldFile.Load() || l.own.hasOldFile.Load()
 }

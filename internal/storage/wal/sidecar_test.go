@@ -3,6 +3,7 @@ package wal
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -173,6 +174,29 @@ func TestAPowerCutAmongSidecarSavesLeavesTwoCopiesOfEachAndNoDamage(t *testing.T
 			}
 		}
 	})
+}
+
+// A cut during a rewrite leaves both files, and their random names decide which one the next start takes.
+func TestTheSidecarOutlastsARewriteThatAPowerCutInterrupts(t *testing.T) {
+	settle := func(t *testing.T, files *disktest.Disk) *Log {
+		l := open(t, options(files, 1<<20))
+		l.Trim(nil, false)
+		synctest.Wait() // so the sidecar is retired before any reader could find what a file lacks
+		return l
+	}
+	for range 16 {
+		synctest.Test(t, func(t *testing.T) {
+			files := afterSidecarSaves(t, 2)
+			disktest.Rewrite(t, files, segmentPaths(t, files)[0], func(data []byte) []byte { // as a cut during the sync could
+				return data[:bytes.Index(data, valueOf(entry(other, 2)))]
+			})
+			for _, cut := range files.CutEverywhere(new(atomic.Uint64), func() { settle(t, files) }) {
+				l := settle(t, cut.Disk)
+				wantSaves(t, l, fmt.Sprint("a cut before ", cut.Before), 2)
+				must(t, l.Close())
+			}
+		})
+	}
 }
 
 func TestASidecarThatAStartCouldNotReadNeverComesBack(t *testing.T) {

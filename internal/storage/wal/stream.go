@@ -41,6 +41,8 @@ type stream struct {
 	blocks   []byte        // reused between appends
 	empties  []*segment    // that were found at the start, and go once the last is made
 	rewrites atomic.Uint64 // rises before a rewritten segment's old file goes
+	// hasOldFile says that a rewritten segment's earlier file is still on the disk, where a start could choose it.
+	hasOldFile atomic.Bool
 
 	inSidecar atomic.Pointer[[]Entry] // what a start has found in the sidecar, by this stream's positions
 

@@ -89,9 +89,14 @@ func (s *stream) noteDamage(first uint64, twins []Entry) {
 	}
 }
 
-// indexOf needs mu.
+// indexOf needs mu. While a start loads the two files that a crash has left of one rewrite, it is the later that counts.
 func (s *stream) indexOf(first uint64) int {
-	return slices.IndexFunc(s.segments, func(seg *segment) bool { return seg.first == first })
+	for i, seg := range slices.Backward(s.segments) {
+		if seg.first == first {
+			return i
+		}
+	}
+	return -1
 }
 
 // firstRepairable returns a copy of the oldest segment that is, and whether a later one has a file.
@@ -134,11 +139,14 @@ func (s *stream) rewrite(old segment) error {
 		_ = files.Remove(s.path(fresh) + disk.TempSuffix) // or the next start does
 		return errors.Join(err, s.remove([]*segment{fresh}))
 	}
+	s.hasOldFile.Store(true)
 	s.mu.Lock()
 	s.segments[s.indexOf(old.first)], s.bytes = fresh, s.bytes+fresh.bytes-old.bytes
 	s.mu.Unlock()
 	s.rewrites.Add(1)
-	return s.remove([]*segment{&old})
+	err := s.remove([]*segment{&old})
+	s.hasOldFile.Store(err != nil)
+	return err
 }
 
 // copyInto writes the file of a segment that is to replace one of the stream's. Lost entries leave a gap in its positions.
